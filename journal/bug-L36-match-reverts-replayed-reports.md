@@ -11,6 +11,6 @@ Found by a model tester of the operator's tools and the disk. 0.5.0 has it too.
 A `RESTOREREPORT` between the restore's read and its store was reverted too. With `--changed-before`, the restore now reads a deleted key or a restored report again after its permit. That leaves one round trip,
 in which [the report can still lose](bug-L28-import-races-restorereport.md).
 
-**Cost.** Such keys take two more round trips. Times that enclose the replaced record but not the event time no longer undo a wrong import or restore of reports. Nothing stores when such a write was made.
+**Cost.** Such keys take two more round trips. It caused [W30](bug-W30-times-miss-restored-reports.md), which is fixed.
 
 **Tests.** `theTimesOfARestoreLeaveAReplayedReportFromBeforeThem` and `aReportThatIsRestoredBetweenTheReservationAndTheStoreOfALimitedRestoreStays` in `EndedJobTest`.

@@ -10,9 +10,10 @@ If another job has an earlier report above its record, it reserves and stores ag
 **Rejected.** Staying below a later report's reservation would let an ended job replace a later import. Waiting for the reservation to close needs a timeout.
 
 **Limits.** If the later record is stored between the other import's read and its store, a read can return the earlier report until the second store. If the import of the later record is interrupted then, it has to be repeated.
-A restore does not read after its store, so a concurrent import of an earlier report can still replace its value: `aRestoreBeatsAConcurrentImportOfAnEarlierReport` is expected to fail.
-The same read would fix that, at the cost of another pass over every changed key; it was not built.
+Both jobs are then still running, or one has failed. To hide that state, a read would have to wait for a job that may have ended.
 
-**Cost.** Two more round trips per key, and four for a restored report.
+**Restores.** `restore --match` at first had no read after its store, so a concurrent import of an earlier report replaced its value. It now makes the same check (`JobRead.isOvertakenByEarlierJob`), unless it deletes the key, which an import may undo.
 
-**Tests.** The four cases of `EndedJobTest.twoConcurrentImportsEndWithTheLaterRecord` failed before the fix. `aLateImportLeavesAnEarlierReportThatAClientHasRestoredAfterADelete` guards against a second store over a client's write.
+**Cost.** Two more round trips per key, and four for a restored report. A restore takes two more for each key that it changes.
+
+**Tests.** The four cases of `EndedJobTest.twoConcurrentImportsEndWithTheLaterRecord` failed before the fix, and so did those of `aRestoreAndAConcurrentImportEndWithTheLaterRecordOfTheBackup`, and `aRestoreBeatsAConcurrentImportOfAnEarlierReport`. `aLateImportLeavesAnEarlierReportThatAClientHasRestoredAfterADelete` guards against a second store over a client's write.

@@ -8,7 +8,18 @@ Found by a model tester of the fixes to versions and time. 0.5.0 has it too, for
 
 **Fix.** A report is selected by its event time alone. Any other write is selected by its [write time](bug-W21-times-miss-writes-above-future-reports.md), or without a report history by the key's [date](bug-K11-future-timestamp.md).
 
-**Limits.** A key without a report history has no date for the writes of the last 5 minutes before its timestamp, and its date is purged once cluster time has passed that. The timestamp then counts, which is never before the true time.
-Keeping the date would leave a permanent record of every key in a range that was purged under wrong clocks.
+**Unknown times.** A key without a report history has no date for the writes of the last 5 minutes before its timestamp, and an interrupted job replaces the date. While the timestamp is ahead, the command now sees that,
+leaves the key, names it, and exits with 1. A job's own write has a permanent time.
 
-**Test.** `EndedJobTest.theTimesOfARestoreFindAWriteAboveAFarFutureTimestampByItsTrueTime`.
+**What remains.** Once cluster time has passed the timestamp, the date is purged, and the record equals one that was written at that timestamp. The timestamp then counts, which is never before the true time.
+A fix must keep something for good, in the record or beside it:
+
+| Option | Verdict |
+|---|---|
+| A permanent date | After a purge under wrong clocks, every key of the range that is set or deleted would keep a record for good, however briefly it lived. Deleted keys without reports must leave nothing. |
+| A date that the key's `DEL` removes | Every `DEL` and expiry would have to look for one, since nothing marks the key any more. |
+| The time in the write id | It has 46 unique bits, and the time needs 43. Concurrent writes of such a key share their timestamp, so they need those bits most. |
+| A marker in the write id | It allows only the refusal, takes unique bits too, and matches some ids of earlier releases. |
+
+**Tests.** `EndedJobTest.theTimesOfARestoreFindAWriteAboveAFarFutureTimestampByItsTrueTime`, `aRestoreNamesAKeyWhoseDateAnInterruptedRestoreHasReplaced` and
+`aRestoreNamesAKeyWithoutReportsThatWasWrittenShortlyBeforeItsTimestamp`. `theTimesOfARestoreFindASetOfAKeyWithoutReportsAfterItsFutureTimestampHasPassed` is expected to fail.

@@ -6,6 +6,7 @@ import dev.tessaline.core.replication.JobWriter;
 import dev.tessaline.core.replication.ReservationKeys;
 import dev.tessaline.core.replication.StoredRecord;
 import dev.tessaline.core.replication.Versions;
+import dev.tessaline.core.replication.WriteTimes;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Completions;
@@ -22,6 +23,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,22 +48,38 @@ public final class KeyReplacer {
      *
      * @param latestReplacedMicros the highest timestamp of a replaced value; its key ignores reports up to that time
      * @param undatedCount the replaced keys that had no value and no report history, so that the selection's times did not apply
+     * @param undecidedCount the keys that differ from the backup and were left, because the time of their last write is unknown
+     * @param undecidedKeys the first {@link #MAX_LISTED_KEY_COUNT} of those
      */
-    public record Result(long matchedCount, long replacedCount, long latestReplacedMicros, long undatedCount) {
-        public static final Result EMPTY = new Result(0, 0, 0, 0);
-        static final Result UNCHANGED_KEY = new Result(1, 0, 0, 0);
+    public record Result(
+            long matchedCount,
+            long replacedCount,
+            long latestReplacedMicros,
+            long undatedCount,
+            long undecidedCount,
+            List<String> undecidedKeys) {
+        public static final int MAX_LISTED_KEY_COUNT = 100;
+
+        public static final Result EMPTY = new Result(0, 0, 0, 0, 0, List.of());
+        static final Result UNCHANGED_KEY = new Result(1, 0, 0, 0, 0, List.of());
 
         public Result add(Result other) {
             return new Result(
                     matchedCount + other.matchedCount,
                     replacedCount + other.replacedCount,
                     Math.max(latestReplacedMicros, other.latestReplacedMicros),
-                    undatedCount + other.undatedCount);
+                    undatedCount + other.undatedCount,
+                    undecidedCount + other.undecidedCount,
+                    other.undecidedCount == 0
+                            ? undecidedKeys
+                            : Stream.concat(undecidedKeys.stream(), other.undecidedKeys.stream())
+                                    .limit(MAX_LISTED_KEY_COUNT)
+                                    .toList());
         }
     }
 
     /**
-     * Which keys that differ from the backup count as changed: those whose event time, or else last write, is within the bounds, and
+     * Which keys that differ from the backup count as changed: those with one of their {@link WriteTimes} within the bounds, and
      * those that have no value and no report history. A purge removes the time of the latter, and must not change the result.
      *
      * @param dryRun whether they are only counted
@@ -78,20 +96,30 @@ public final class KeyReplacer {
             return minTimestampMicros != Long.MIN_VALUE || maxTimestampMicros != Long.MAX_VALUE;
         }
 
-        boolean isUndated(JobRead read, long writeTimeMicros) {
-            return read.getStoredRecord().value() == null || (read.isForgettable() && writeTimeMicros < startMicros);
+        boolean isUndated(JobRead read, WriteTimes times) {
+            return read.getStoredRecord().value() == null
+                    || (read.isForgettable() && times.timesMicros().getLast() < startMicros);
         }
 
-        boolean includes(JobRead read, long writeTimeMicros) {
-            VersionedValue value = read.getStoredRecord().value();
-            if (value == null || isUndated(read, writeTimeMicros)) {
-                return true;
+        /** Returns the time within the bounds by which the key counts as changed, if it does. */
+        OptionalLong findSelectedMicros(JobRead read, WriteTimes times) {
+            if (isUndated(read, times)) {
+                return OptionalLong.of(Math.clamp(read.getPastMicros(), minTimestampMicros, maxTimestampMicros));
             }
-            // A restored report has the timestamp of the record that it replaced, which says nothing about its own
-            // time.
-            OptionalLong eventTimeMillis =
-                    Versions.getEventTimeMillis(value.version().withoutPendingErasure());
-            return isWithinBounds(eventTimeMillis.isPresent() ? eventTimeMillis.getAsLong() * 1000 : writeTimeMicros);
+            if (!times.known()
+                    && (minTimestampMicros != Long.MIN_VALUE
+                            || read.getStoredRecord().getTimestampMicros() > maxTimestampMicros)) {
+                return OptionalLong.empty();
+            }
+            return times.timesMicros().stream()
+                    .mapToLong(Long::longValue)
+                    .filter(this::isWithinBounds)
+                    .findFirst();
+        }
+
+        /** Returns whether a key that is not selected may have been written within the bounds nevertheless. */
+        boolean isUndecided(WriteTimes times) {
+            return !times.known() && times.timesMicros().getLast() >= minTimestampMicros;
         }
 
         /**
@@ -131,12 +159,18 @@ public final class KeyReplacer {
         @Nullable
         Result result;
 
+        /** The time by which the first read selected the key. */
+        OptionalLong selectedMicros = OptionalLong.empty();
+
         /** The reservation that followed the last read. */
         JobWriter.@Nullable Reservation reservation;
 
         /** The version that the last read found, if a RESTOREREPORT that the times exclude can go between it and the reservation. */
         @Nullable
         Version recheckedVersion;
+
+        /** Whether the last attempt stored the key under a conclusive reservation. */
+        boolean stored;
 
         boolean done;
 
@@ -146,7 +180,8 @@ public final class KeyReplacer {
     }
 
     private void prepareKey(KeyState state, Selection selection, Completion completion) {
-        readKey(state, (read, onUsed) -> readWriteTime(state, read, selection, onUsed), completion);
+        state.stored = false;
+        readKey(state, (read, onUsed) -> readWriteTimes(state, read, selection, onUsed), completion);
     }
 
     /** The bytes of the value that was read stay reserved until {@code step} completes. */
@@ -164,22 +199,21 @@ public final class KeyReplacer {
         }));
     }
 
-    private void readWriteTime(KeyState state, JobRead read, Selection selection, Completion completion) {
-        Consumer<Long> nextStep =
-                writeTimeMicros -> reserveVersion(state, read, selection, writeTimeMicros, completion);
+    private void readWriteTimes(KeyState state, JobRead read, Selection selection, Completion completion) {
+        Consumer<WriteTimes> nextStep = times -> reserveVersion(state, read, selection, times, completion);
         if (selection.hasBounds() && !read.hasSameState(state.expected.value())) {
-            writer.readWriteTimeMicros(
+            writer.readWriteTimes(
                     state.expected.key(),
                     read,
                     calls.createDeadlineNanos(),
                     Callback.of(nextStep, completion::onComplete));
         } else {
-            nextStep.accept(read.getStoredRecord().getTimestampMicros());
+            nextStep.accept(read.getVersionTimes());
         }
     }
 
     private void reserveVersion(
-            KeyState state, JobRead read, Selection selection, long writeTimeMicros, Completion completion) {
+            KeyState state, JobRead read, Selection selection, WriteTimes times, Completion completion) {
         VersionedValue expected = state.expected.value();
         StoredRecord stored = read.getStoredRecord();
         boolean same = read.hasSameState(expected);
@@ -191,17 +225,23 @@ public final class KeyReplacer {
         // The store of this job or an ended one may have changed the timestamp, but only up to the reserved one.
         boolean reserved = previous != null
                 && stored.getTimestampMicros() <= previous.version().timestampMicros();
-        boolean excluded = !same && !reserved && !selection.includes(read, writeTimeMicros);
+        OptionalLong selectedMicros = selection.findSelectedMicros(read, times);
+        boolean excluded = !same && !reserved && selectedMicros.isEmpty();
         if (state.result == null) {
-            state.result = same || excluded
-                    ? Result.UNCHANGED_KEY
-                    : new Result(
-                            1,
-                            1,
-                            stored.value() == null ? 0 : stored.getTimestampMicros(),
-                            selection.isUndated(read, writeTimeMicros) ? 1 : 0);
+            if (excluded && selection.isUndecided(times)) {
+                state.result =
+                        new Result(1, 0, 0, 0, 1, List.of(state.expected.key().toString()));
+            } else if (same || excluded) {
+                state.result = Result.UNCHANGED_KEY;
+            } else {
+                long replacedMicros = stored.value() == null ? 0 : stored.getTimestampMicros();
+                state.result = new Result(1, 1, replacedMicros, selection.isUndated(read, times) ? 1 : 0, 0, List.of());
+                state.selectedMicros = selectedMicros;
+            }
         }
-        boolean passed = previous != null && read.hasPassed(previous);
+        boolean passed = previous != null
+                && read.hasPassed(previous)
+                && (expected.isTombstone() || !read.isReplacedByEarlierJob(previous));
         state.done = excluded || selection.dryRun() || !read.needsWrite(expected) || passed;
         if (state.done) {
             if (previous != null && passed) {
@@ -230,6 +270,7 @@ public final class KeyReplacer {
                 selection.maxTimestampMicros() == Long.MAX_VALUE
                         ? dueMicros
                         : Math.min(dueMicros, Math.min(read.getPastMicros(), selection.maxTimestampMicros())),
+                state.selectedMicros,
                 calls.createDeadlineNanos(),
                 Callback.of(onReserved, completion::onComplete));
     }
@@ -247,7 +288,9 @@ public final class KeyReplacer {
                     && Versions.getEventTimeMillis(found.version()).isPresent()
                     && !found.version().equals(state.recheckedVersion)
                     && !read.hasSameState(state.expected.value())
-                    && !selection.includes(read, read.getStoredRecord().getTimestampMicros())) {
+                    && selection
+                            .findSelectedMicros(read, read.getVersionTimes())
+                            .isEmpty()) {
                 state.result = Result.UNCHANGED_KEY;
                 state.done = true;
                 onUsed.onComplete(null);
@@ -262,9 +305,27 @@ public final class KeyReplacer {
         JobWriter.Reservation reservation = Objects.requireNonNull(state.reservation);
         writer.storeRecord(
                 state.expected.key(), state.expected.value(), reservation, calls.createDeadlineNanos(), failure -> {
-                    state.done = failure == null && reservation.conclusive();
+                    state.stored = failure == null && reservation.conclusive();
+                    state.done = state.stored;
                     completion.onComplete(failure);
                 });
+    }
+
+    /**
+     * An import goes above an open reservation, and reads the key before its store. If that read preceded this job's store, then this
+     * read finds the import's reservation or its report, and the key is written again. An import may replace a deletion.
+     */
+    private void checkOtherJobs(KeyState state, Completion completion) {
+        if (!state.stored || state.expected.value().isTombstone()) {
+            completion.onComplete(null);
+            return;
+        }
+        state.done = false;
+        BiConsumer<JobRead, Completion> onRead = (read, onUsed) -> {
+            state.done = !read.isOvertakenByEarlierJob(Objects.requireNonNull(state.reservation));
+            onUsed.onComplete(null);
+        };
+        readKey(state, onRead, completion);
     }
 
     /** Takes keys through the steps together, so that they share their permits. A key whose step fails starts again. */
@@ -301,7 +362,10 @@ public final class KeyReplacer {
                     failure -> callback.onFailure(Objects.requireNonNull(failure)),
                     () -> runStep(
                             keys,
-                            (key, completion) -> checkAndStoreKey(key, selection, completion),
+                            (key, completion) -> checkAndStoreKey(
+                                    key,
+                                    selection,
+                                    Completions.continueWith(completion, () -> checkOtherJobs(key, completion))),
                             _ -> finishAttempt()));
             permits.requestPermit(failure -> loop.execute(() -> onPermitted.onComplete(failure)));
         }

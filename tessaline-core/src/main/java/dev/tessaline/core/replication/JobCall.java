@@ -19,7 +19,7 @@ final class JobCall<T> implements ClientCall<T> {
     private final Cancellable timer;
     private boolean finished;
 
-    /** Takes a {@code readBudget} only if the step needs a value. */
+    /** Takes a {@code readBudget} only if the step needs the value of a client's key. */
     JobCall(RoundTable rounds, long deadlineNanos, @Nullable ClientCall<?> readBudget, Callback<T> callback) {
         this.rounds = rounds;
         this.deadlineNanos = deadlineNanos;
@@ -36,14 +36,16 @@ final class JobCall<T> implements ClientCall<T> {
 
     @Override
     public int getMaxReadBytes() {
-        return readBudget == null || finished ? 1 : readBudget.getMaxReadBytes();
+        return readBudget == null || finished ? JobTimes.MAX_VALUE_BYTES : readBudget.getMaxReadBytes();
     }
 
     @Override
     public void reserveReadBytes(int valueBytes, Completion completion) {
         if (readBudget == null || finished) {
             var refusal = new RequestException(
-                    RequestException.Kind.ERR, "a reservation must be empty, got %d bytes".formatted(valueBytes));
+                    RequestException.Kind.ERR,
+                    "a hidden record must have at most %d bytes, got %d"
+                            .formatted(JobTimes.MAX_VALUE_BYTES, valueBytes));
             rounds.getLoop().execute(() -> completion.onComplete(refusal));
         } else {
             readBudget.reserveReadBytes(valueBytes, completion);

@@ -14,13 +14,16 @@ public final class JobRead {
 
     private final StoredRecord stored;
     private final Reservations reservations;
+    private final TimeAdmission timeAdmission;
+
+    /** A report with a later event time is ordered at the present instead. */
     private final long maxReportMicros;
 
-    /** A report with an event time after {@code maxReportMicros} is ordered at the present instead. */
-    JobRead(StoredRecord stored, Reservations reservations, long maxReportMicros) {
+    JobRead(StoredRecord stored, Reservations reservations, TimeAdmission timeAdmission) {
         this.stored = stored;
         this.reservations = reservations;
-        this.maxReportMicros = maxReportMicros;
+        this.timeAdmission = timeAdmission;
+        this.maxReportMicros = timeAdmission.getMaxEventTimeMillis(stored.time()) * 1000;
     }
 
     public StoredRecord getStoredRecord() {
@@ -71,6 +74,34 @@ public final class JobRead {
         return later && reservations.areCoveredBy(current);
     }
 
+    /** Returns whether another job has reserved or stored an earlier report above the write of {@code reservation}. */
+    public boolean isOvertakenByEarlierJob(JobWriter.Reservation reservation) {
+        return isEarlierReportAbove(reservations.findReservedReport(), reservation.version())
+                || isReplacedByEarlierJob(reservation);
+    }
+
+    /**
+     * Returns whether another job has replaced the write of {@code reservation} by an earlier report. A client can do that only by a DEL and a
+     * RESTOREREPORT, which are two steps higher, or if the write's timestamp is far in the future.
+     */
+    public boolean isReplacedByEarlierJob(JobWriter.Reservation reservation) {
+        VersionedValue found = stored.value();
+        Version own = reservation.version();
+        return found != null
+                && !isAbsent(found)
+                && isEarlierReportAbove(found.version(), own)
+                && (found.version().equals(reservations.findReservedReport())
+                        || (found.version().timestampMicros() < own.timestampMicros() + 2 * Versions.WRITE_STEP_MICROS
+                                && !timeAdmission.isFarInFuture(own.timestampMicros() / 1000, stored.time())));
+    }
+
+    private static boolean isEarlierReportAbove(@Nullable Version other, Version own) {
+        return other != null
+                && Versions.getEventTimeMillis(other).isPresent()
+                && other.compareTo(own) > 0
+                && Versions.getOrderTimeMillis(other) < Versions.getOrderTimeMillis(own);
+    }
+
     /** Returns the version of the key's record if RESTOREREPORT replaces it by an event time before its timestamp, or else null. */
     public @Nullable Version findVersionBelowRestoredReports() {
         VersionedValue current = stored.value();
@@ -83,6 +114,15 @@ public final class JobRead {
     public boolean isForgettable() {
         VersionedValue current = stored.value();
         return current == null || (isAbsent(current) && !current.version().hasReportHistory());
+    }
+
+    /** Returns the event time of the key's record, or else its timestamp. A restored report has the timestamp of the record that it replaced. */
+    public WriteTimes getVersionTimes() {
+        OptionalLong eventTimeMillis = stored.value() == null
+                ? OptionalLong.empty()
+                : Versions.getEventTimeMillis(stored.value().version().withoutPendingErasure());
+        return WriteTimes.of(
+                eventTimeMillis.isPresent() ? eventTimeMillis.getAsLong() * 1000 : stored.getTimestampMicros());
     }
 
     /** Returns the time at which {@code expected} must count as written: its event time, or else the present. */

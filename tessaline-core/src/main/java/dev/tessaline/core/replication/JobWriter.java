@@ -15,6 +15,9 @@ import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.core.wire.Empty;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +52,7 @@ public final class JobWriter {
     private final RoundTable rounds;
     private final TimeAdmission timeAdmission;
     private final WriteDates writeDates;
+    private final JobTimes jobTimes;
     private final LocalProcess localProcess;
 
     /**
@@ -70,6 +74,7 @@ public final class JobWriter {
         this.rounds = rounds;
         this.timeAdmission = timeAdmission;
         this.writeDates = writeDates;
+        this.jobTimes = new JobTimes(coordinator, rounds);
         this.localProcess = localProcess;
     }
 
@@ -89,8 +94,7 @@ public final class JobWriter {
         Consumer<Reservations> readRecord = reservations -> {
             Consumer<StoredRecord> onRead = stored -> {
                 if (stored.time().isKnown()) {
-                    callback.onSuccess(new JobRead(
-                            stored, reservations, timeAdmission.getMaxEventTimeMillis(stored.time()) * 1000));
+                    callback.onSuccess(new JobRead(stored, reservations, timeAdmission));
                 } else {
                     callback.onFailure(RequestException.createClusterTimeError());
                 }
@@ -105,18 +109,53 @@ public final class JobWriter {
     /**
      * Reserves a version for {@code expected}, whose own version only tells its event time and report history.
      *
-     * @param dueMicros the time at which it must count as written, up to {@link JobRead#getDueMicros}
+     * @param dueMicros the time at which it must count as written, up to {@link JobRead#getDueMicros}, or 0 if it keeps the key's time
+     * @param selectedMicros the time by which a restore has selected the key
      */
     public void reserveVersion(
             Key key,
             JobRead read,
             VersionedValue expected,
             long dueMicros,
+            OptionalLong selectedMicros,
             long deadlineNanos,
             Callback<Reservation> callback) {
         Version version = read.chooseVersion(expected, dueMicros);
+        var reservation = new Reservation(
+                version,
+                read.getStoredRecord().sourceReplicatedRound(),
+                read.getReservations().areCoveredBy(version));
+        Completion onStored = Completions.joinAll(
+                2,
+                Completions.continueWith(
+                        failure -> callback.onFailure(Objects.requireNonNull(failure)),
+                        () -> callback.onSuccess(reservation)));
+        boolean keepsTimes = read.hasSameState(expected) && (dueMicros == 0 || version.isReport());
+        JobTimes.Entry entry = createEntry(read, version, dueMicros, selectedMicros, keepsTimes);
+        if (keepsTimes || entry != null) {
+            jobTimes.storeEntry(key, read, version, keepsTimes, entry, deadlineNanos, onStored);
+        } else {
+            onStored.onComplete(null);
+        }
+        raiseDate(key, read, version, dueMicros, deadlineNanos, onStored);
+    }
+
+    /** Returns null if {@code version} tells when the job ran, or if the write keeps the time of an equal record. */
+    private static JobTimes.@Nullable Entry createEntry(
+            JobRead read, Version version, long dueMicros, OptionalLong selectedMicros, boolean keepsTimes) {
+        TimeBounds now = read.getStoredRecord().time();
+        boolean needed = version.isReport()
+                ? !keepsTimes
+                : WriteDates.isAhead(version, now) || (!keepsTimes && dueMicros < read.getPastMicros());
+        return needed
+                ? new JobTimes.Entry(version, now.latestMicros(), selectedMicros.orElse(now.latestMicros()))
+                : null;
+    }
+
+    private void raiseDate(
+            Key key, JobRead read, Version version, long dueMicros, long deadlineNanos, Completion outcome) {
         StoredRecord stored = read.getStoredRecord();
-        Runnable reserve = () -> raiseFence(key, read, version, deadlineNanos, callback);
+        Runnable reserve = () -> raiseFence(key, read, version, deadlineNanos, outcome);
         if (!writeDates.needsDate(version.timestampMicros(), stored.time())) {
             reserve.run();
             return;
@@ -134,42 +173,30 @@ public final class JobWriter {
                 version.hasReportHistory(),
                 stored.time(),
                 deadlineNanos,
-                failure -> {
-                    if (failure == null) {
-                        reserve.run();
-                    } else {
-                        callback.onFailure(failure);
-                    }
-                });
+                Completions.continueWith(outcome, reserve));
     }
 
-    private void raiseFence(
-            Key key, JobRead read, Version version, long deadlineNanos, Callback<Reservation> callback) {
+    private void raiseFence(Key key, JobRead read, Version version, long deadlineNanos, Completion outcome) {
         if (version.timestampMicros() < read.getStoredRecord().getTimestampMicros() + Versions.WRITE_STEP_MICROS) {
-            openReservation(key, read, version, deadlineNanos, callback);
+            openReservation(key, read, version, deadlineNanos, outcome);
         } else {
             coordinator.raiseFence(
                     key,
                     version.timestampMicros(),
                     createCall(
                             deadlineNanos,
-                            _ -> openReservation(key, read, version, deadlineNanos, callback),
-                            callback::onFailure));
+                            _ -> openReservation(key, read, version, deadlineNanos, outcome),
+                            outcome::onComplete));
         }
     }
 
-    private void openReservation(
-            Key key, JobRead read, Version version, long deadlineNanos, Callback<Reservation> callback) {
-        var reservation = new Reservation(
-                version,
-                read.getStoredRecord().sourceReplicatedRound(),
-                read.getReservations().areCoveredBy(version));
+    private void openReservation(Key key, JobRead read, Version version, long deadlineNanos, Completion outcome) {
         storeReservation(
                 key,
                 version,
                 EMPTY_VALUE,
                 read.getReservations().selectRecord(version).sourceReplicatedRound(),
-                createCall(deadlineNanos, _ -> callback.onSuccess(reservation), callback::onFailure));
+                createCall(deadlineNanos, _ -> outcome.onComplete(null), outcome::onComplete));
     }
 
     /** After a failure, the write needs a new reservation. */
@@ -184,11 +211,7 @@ public final class JobWriter {
                         deadlineNanos,
                         _ -> {
                             if (reservation.conclusive()) {
-                                storeWriteTime(
-                                        key,
-                                        version,
-                                        deadlineNanos,
-                                        () -> closeReservation(key, reservation, deadlineNanos, outcome));
+                                closeReservation(key, reservation, deadlineNanos, outcome);
                             } else {
                                 outcome.onComplete(null);
                             }
@@ -196,25 +219,24 @@ public final class JobWriter {
                         outcome::onComplete));
     }
 
-    /** It follows the store, so that a job that ends earlier leaves the time of the key's record. Its failure does not undo the write. */
-    private void storeWriteTime(Key key, Version version, long deadlineNanos, Runnable nextStep) {
-        TimeBounds now = timeAdmission.getTimeAfter(ClusterClock.NO_PEER_TIME, null);
-        if (writeDates.needsWriteTime(version, now)) {
-            writeDates.storeWriteTime(key, version, now, deadlineNanos, _ -> nextStep.run());
-        } else {
-            nextStep.run();
+    /** Reads when the record that {@code read} has found counts as written. */
+    public void readWriteTimes(Key key, JobRead read, long deadlineNanos, Callback<WriteTimes> callback) {
+        VersionedValue current = read.getStoredRecord().value();
+        if (current == null) {
+            callback.onSuccess(read.getVersionTimes());
+            return;
         }
-    }
-
-    /** Reads the time of the write that {@code read} has found, which is before its timestamp if it replaced a future record. */
-    public void readWriteTimeMicros(Key key, JobRead read, long deadlineNanos, Callback<Long> callback) {
-        StoredRecord stored = read.getStoredRecord();
-        if (stored.value() == null) {
-            callback.onSuccess(stored.getTimestampMicros());
-        } else {
-            writeDates.readWriteTimeMicros(
-                    key, stored.value().version().withoutPendingErasure(), deadlineNanos, callback);
-        }
+        Version version = current.version().withoutPendingErasure();
+        Consumer<Optional<JobTimes.Entry>> onRead = entry -> {
+            if (entry.isPresent()) {
+                callback.onSuccess(entry.get().toWriteTimes());
+            } else if (Versions.getEventTimeMillis(version).isPresent()) {
+                callback.onSuccess(read.getVersionTimes());
+            } else {
+                writeDates.readWriteTimes(key, version, read.getStoredRecord().time(), deadlineNanos, callback);
+            }
+        };
+        jobTimes.readEntry(key, version, deadlineNanos, Callback.of(onRead, callback::onFailure));
     }
 
     void readReservations(Key key, long deadlineNanos, Callback<Reservations> callback) {

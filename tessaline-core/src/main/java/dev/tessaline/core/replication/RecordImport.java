@@ -12,6 +12,7 @@ import dev.tessaline.core.time.TimeBounds;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Runs one IMPORTRECORD through a {@link JobWriter}. The node keeps no state: it answers with the reservation, and stores the
  * record when the command repeats that.
  *
- * <p>An import goes above an open reservation, whose job may have ended. If that job is a running import of a later record, one of the two
+ * <p>An import goes above an open reservation, whose job may have ended. If that job is still running, and has a later record, one of the two
  * sees the other: the first reads the key after its reservation, and the second reads the reservations and the key after its store.
  *
  * <pre>
@@ -90,39 +91,13 @@ final class RecordImport {
 
     private void checkOtherJobs() {
         Consumer<JobRead> onRead = read -> {
-            if (isOvertakenBy(read.getReservations().findReservedReport()) || isReplacedByEarlierJob(read)) {
+            if (read.isOvertakenByEarlierJob(Objects.requireNonNull(usedReservation))) {
                 handleRead(read);
             } else {
                 call.onSuccess(new ImportedRecord.Finished(true));
             }
         };
         writer.readKey(key, call, Callback.of(onRead, this::reportFailure));
-    }
-
-    /** Returns whether {@code other} is a report that is earlier than the imported record, but ordered above it. */
-    private boolean isOvertakenBy(@Nullable Version other) {
-        Version own = Objects.requireNonNull(usedReservation).version();
-        return other != null
-                && Versions.getEventTimeMillis(other).isPresent()
-                && other.compareTo(own) > 0
-                && Versions.getOrderTimeMillis(other) < Versions.getOrderTimeMillis(own);
-    }
-
-    /**
-     * Returns whether another job has replaced the imported record by an earlier report. A client can do that only by a DEL and a
-     * RESTOREREPORT, which are two steps higher, or if the record's timestamp is far in the future.
-     */
-    private boolean isReplacedByEarlierJob(JobRead read) {
-        VersionedValue found = read.getStoredRecord().value();
-        Version own = Objects.requireNonNull(usedReservation).version();
-        return found != null
-                && !read.isAbsent(found)
-                && isOvertakenBy(found.version())
-                && (found.version().equals(read.getReservations().findReservedReport())
-                        || (found.version().timestampMicros() < own.timestampMicros() + 2 * Versions.WRITE_STEP_MICROS
-                                && !timeAdmission.isFarInFuture(
-                                        own.timestampMicros() / 1000,
-                                        read.getStoredRecord().time())));
     }
 
     private void readKey() {
@@ -186,7 +161,9 @@ final class RecordImport {
     }
 
     private void reserveVersion(JobRead read, VersionedValue expected) {
-        if (usedReservation != null && read.hasPassed(usedReservation) && !isReplacedByEarlierJob(read)) {
+        if (usedReservation != null
+                && read.hasPassed(usedReservation)
+                && !read.isReplacedByEarlierJob(usedReservation)) {
             // A client has written the key since, and may have read the imported value first.
             finishImport(read, true);
             return;
@@ -196,6 +173,7 @@ final class RecordImport {
                 read,
                 expected,
                 read.getDueMicros(expected),
+                OptionalLong.empty(),
                 call.getDeadlineNanos(),
                 Callback.of(
                         reservation -> call.onSuccess(new ImportedRecord.Reserved(encodeReservation(reservation))),

@@ -9,11 +9,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
- * Names the keys that hold the reservations of a {@link JobWriter}, and {@link WriteDates}. They are in the hash slot of the key that
+ * Names the keys that hold the reservations of a {@link JobWriter}, {@link WriteDates} and {@link JobTimes}. They are in the hash slot of the key that
  * they protect.
  *
  * <pre>
- * "\0tessaline-reservation" | '{' | tag: 2 bytes | '}' | report history: 0 or 1, 2 for a date, or 3 for a write time | hash of the key: 16 bytes
+ * "\0tessaline-reservation" | '{' | tag: 2 bytes | '}' | report history: 0 or 1, 2 for a date, 3 for a write time, or 4 for job times | hash of the key: 16 bytes
  * </pre>
  */
 public final class ReservationKeys {
@@ -25,6 +25,7 @@ public final class ReservationKeys {
 
     private static final int DATE_KEY_TYPE = 2;
     private static final int WRITE_TIME_KEY_TYPE = 3;
+    private static final int JOB_TIME_KEY_TYPE = 4;
 
     private ReservationKeys() {}
 
@@ -66,6 +67,10 @@ public final class ReservationKeys {
 
     public static Key createWriteTimeKey(Key key) {
         return createHiddenKey(key, WRITE_TIME_KEY_TYPE);
+    }
+
+    public static Key createJobTimeKey(Key key) {
+        return createHiddenKey(key, JOB_TIME_KEY_TYPE);
     }
 
     private static Key createHiddenKey(Key key, int type) {

@@ -158,7 +158,7 @@ final class WriteDates {
     /** Returns whether {@code version} would misstate the time of a write that is made {@code now}. */
     boolean needsWriteTime(Version version, TimeBounds now) {
         return now.isKnown()
-                && version.timestampMicros() / 1000 > now.getLatestMillis() + ClusterClock.TOLERANCE.toMillis()
+                && isAhead(version, now)
                 && mayHaveWriteTime(version)
                 && rounds.isActive(FeatureLevel.LEVEL_4);
     }
@@ -174,30 +174,37 @@ final class WriteDates {
                 outcome);
     }
 
-    /** Reads the time at which the write of {@code version} was made, which is its timestamp unless it has stored another. */
-    void readWriteTimeMicros(Key key, Version version, long deadlineNanos, Callback<Long> callback) {
-        if (!version.hasReportHistory() || version.getKind() == WriteKind.MERGED_WITH_REPORT) {
-            // A write that found no report history stored its time as the date, at most one step below its own
-            // timestamp.
-            Consumer<StoredRecord> onDate = stored -> callback.onSuccess(
-                    stored.value() != null
-                                    && stored.getTimestampMicros()
-                                            >= version.timestampMicros() - Versions.WRITE_STEP_MICROS
-                            ? Math.min((decodeDate(stored) + 1) * 1000, version.timestampMicros())
-                            : version.timestampMicros());
-            readDateRecord(key, deadlineNanos, Callback.of(onDate, callback::onFailure));
-            return;
-        }
-        if (!mayHaveWriteTime(version)) {
-            callback.onSuccess(version.timestampMicros());
-            return;
-        }
-        Consumer<StoredRecord> onRead = stored -> callback.onSuccess(
-                stored.value() != null && stored.getTimestampMicros() == version.timestampMicros()
-                        ? decodeDate(stored) * 1000
-                        : version.timestampMicros());
+    /** Returns whether the timestamp of {@code version} cannot be the time of a write that was made by {@code now}. */
+    static boolean isAhead(Version version, TimeBounds now) {
+        return version.timestampMicros() / 1000 > now.getLatestMillis() + ClusterClock.TOLERANCE.toMillis();
+    }
+
+    /**
+     * Reads when the write of {@code version} was made, which has no event time and was seen at {@code now}. That is unknown if its
+     * timestamp is ahead and it has stored no time, or if a later write has replaced the stored time, and has then failed or not finished.
+     */
+    void readWriteTimes(Key key, Version version, TimeBounds now, long deadlineNanos, Callback<WriteTimes> callback) {
+        // A write that found no report history stored its time as the date, at most one step below its own timestamp.
+        boolean usesDate = !version.hasReportHistory() || version.getKind() == WriteKind.MERGED_WITH_REPORT;
+        long timestampMicros = version.timestampMicros();
+        long minRecordMicros = timestampMicros - (usesDate ? Versions.WRITE_STEP_MICROS : 0);
+        long maxRecordMicros = timestampMicros - (usesDate ? 1 : 0);
+        Consumer<StoredRecord> onRead = stored -> {
+            if (stored.value() == null || stored.getTimestampMicros() < minRecordMicros) {
+                callback.onSuccess(
+                        isAhead(version, now)
+                                ? WriteTimes.ofUpperBound(now.latestMicros())
+                                : WriteTimes.of(timestampMicros));
+                return;
+            }
+            long timeMicros = Math.min((decodeDate(stored) + (usesDate ? 1 : 0)) * 1000, timestampMicros);
+            callback.onSuccess(
+                    stored.getTimestampMicros() <= maxRecordMicros
+                            ? WriteTimes.of(timeMicros)
+                            : WriteTimes.ofUpperBound(timeMicros));
+        };
         coordinator.readRecord(
-                ReservationKeys.createWriteTimeKey(key),
+                usesDate ? ReservationKeys.createDateKey(key) : ReservationKeys.createWriteTimeKey(key),
                 new JobCall<>(rounds, deadlineNanos, null, Callback.of(onRead, callback::onFailure)));
     }
 

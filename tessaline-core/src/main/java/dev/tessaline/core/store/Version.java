@@ -70,7 +70,7 @@ public record Version(long timestampMicros, long writeId) implements Comparable<
         return new Version(timestampMicros, WriteKind.MERGED_WITH_REPORT.createWriteId(writeId));
     }
 
-    Version withoutInheritedHistory() {
+    public Version withoutInheritedHistory() {
         return getKind() == WriteKind.MERGED_WITH_REPORT
                 ? new Version(timestampMicros, WriteKind.PLAIN.createWriteId(writeId))
                 : this;

@@ -79,30 +79,51 @@ final class BackupRestoreCommand extends ClientCommand {
                         "warning: %,d of the keys are deleted or expired and have held no report; such keys are restored whatever the times%n",
                         result.undatedCount());
             }
-            if (dryRun) {
-                return String.format(
-                        Locale.ROOT,
-                        "Dry run with backup %s: %,d keys match, and %,d of them would be replaced. Nothing was changed.",
-                        backup.id(),
-                        result.matchedCount(),
-                        result.replacedCount());
-            }
-            Instant latestTime = Instant.ofEpochMilli(result.latestReplacedMicros() / 1000);
-            if (latestTime.isAfter(Instant.now())) {
-                System.err.printf(
-                        "warning: some replaced values had event times in the future, up to %s; each of those keys ignores reports up to its time%n",
-                        latestTime);
-            }
+            String summary = summarizeReplacements(backup, result);
+            checkNoUndecidedKeys(result, summary);
+            return summary;
+        });
+    }
+
+    /** Throws if the command has left keys that may have been written within its times. */
+    static void checkNoUndecidedKeys(KeyReplacer.Result result, String summary) {
+        if (result.undecidedCount() > 0) {
+            throw new CliException(String.format(
+                    Locale.ROOT,
+                    "%,d keys differ from the backup and are left unchanged, because their timestamps were in the future and the time of their "
+                            + "last write is unknown. To restore them, select them with --match and omit --changed-after and --changed-before. "
+                            + "The first %d are:%n  %s%n%s",
+                    result.undecidedCount(),
+                    result.undecidedKeys().size(),
+                    String.join("\n  ", result.undecidedKeys()),
+                    summary));
+        }
+    }
+
+    private String summarizeReplacements(Manifest backup, KeyReplacer.Result result) {
+        if (dryRun) {
             return String.format(
                     Locale.ROOT,
-                    "Restored from backup %s: %,d keys match, and %,d of them had changed.%s",
+                    "Dry run with backup %s: %,d keys match, and %,d of them would be replaced. Nothing was changed.",
                     backup.id(),
                     result.matchedCount(),
-                    result.replacedCount(),
-                    result.replacedCount() == 0
-                            ? ""
-                            : "\nThose keys ignore a SETNEWER up to the time of the replaced value, or until --changed-before or now if the backup has no event time for them; replay earlier reports with RESTOREREPORT.");
-        });
+                    result.replacedCount());
+        }
+        Instant latestTime = Instant.ofEpochMilli(result.latestReplacedMicros() / 1000);
+        if (latestTime.isAfter(Instant.now())) {
+            System.err.printf(
+                    "warning: some replaced values had event times in the future, up to %s; each of those keys ignores reports up to its time%n",
+                    latestTime);
+        }
+        return String.format(
+                Locale.ROOT,
+                "Restored from backup %s: %,d keys match, and %,d of them had changed.%s",
+                backup.id(),
+                result.matchedCount(),
+                result.replacedCount(),
+                result.replacedCount() == 0
+                        ? ""
+                        : "\nThose keys ignore a SETNEWER up to the time of the replaced value, or until --changed-before or now if the backup has no event time for them; replay earlier reports with RESTOREREPORT.");
     }
 
     private KeyReplacer.Selection parseSelection() {

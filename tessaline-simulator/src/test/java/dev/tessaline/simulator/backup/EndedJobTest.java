@@ -10,6 +10,7 @@ import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.JobWriter;
 import dev.tessaline.core.replication.KeyValueService;
+import dev.tessaline.core.replication.ReservationKeys;
 import dev.tessaline.core.replication.ScanPage;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.ring.RangeSet;
@@ -51,6 +52,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A job ends while its permit is on the way to a node. That node stores the key only after a later write. */
 class EndedJobTest {
     private static final Key KEY = Key.of("vehicle:1");
+    private static final Key JOB_TIME_KEY = ReservationKeys.createJobTimeKey(KEY);
 
     private final SimulatedCluster cluster = SimulatedCluster.create(1, 3);
     private final List<Runnable> delayedPermits = new ArrayList<>();
@@ -451,7 +453,7 @@ class EndedJobTest {
             assertThat(readAfterDelayedStores()).isEqualTo(value);
         }
         cluster.runFor(Duration.ofMinutes(3));
-        assertThat(cluster.getNode("a1").getDisk().getImage().getRecords()).containsOnlyKeys(KEY);
+        assertThat(cluster.getNode("a1").getDisk().getImage().getRecords()).containsOnlyKeys(KEY, JOB_TIME_KEY);
     }
 
     @Test
@@ -551,15 +553,19 @@ class EndedJobTest {
         assertThat(readAfterDelayedStores()).as("with times around the SET").isEqualTo("good");
     }
 
-    private void assertTimesSelectWrite(String command) {
-        cluster.runFor(Duration.ofSeconds(10));
-        long minMicros = getMinDueMicros();
+    private void writeBadValue(String command) {
         switch (command) {
             case "SET" -> setValue("bad");
             case "SETNEWER" -> sendReport(getTimeMillis(), "bad");
             case "DEL" -> this.<WriteResult>runRequest((service, call) -> service.delete(KEY, call));
             default -> runJob(Kind.IMPORT, createValue("bad"));
         }
+    }
+
+    private void assertTimesSelectWrite(String command) {
+        cluster.runFor(Duration.ofSeconds(10));
+        long minMicros = getMinDueMicros();
+        writeBadValue(command);
         long maxMicros = (getTimeMillis() + 1) * 1000;
         cluster.runFor(Duration.ofMinutes(10));
         long startMicros = getTimeMillis() * 1000;
@@ -647,6 +653,16 @@ class EndedJobTest {
     @ParameterizedTest
     @ValueSource(strings = {"absent", "report", "deleted", "value"})
     void twoConcurrentImportsEndWithTheLaterRecord(String scenario) {
+        assertLaterRecordBeatsConcurrentImport(Kind.IMPORT, scenario);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"absent", "report", "deleted", "value"})
+    void aRestoreAndAConcurrentImportEndWithTheLaterRecordOfTheBackup(String scenario) {
+        assertLaterRecordBeatsConcurrentImport(Kind.RESTORE, scenario);
+    }
+
+    private void assertLaterRecordBeatsConcurrentImport(Kind laterKind, String scenario) {
         RandomGenerator random = cluster.getSimulation().createRandom();
         for (int index = 0; index < 40; index++) {
             Key key = Key.of("vehicle:" + index);
@@ -662,7 +678,7 @@ class EndedJobTest {
             int maxDelayMicros = index % 10 == 9 ? 100_000_000 : 20_000;
             List<SimulatedJob> jobs = Stream.of(later, createReport(2000, "earlier"))
                     .map(value -> new SimulatedJob(
-                            Kind.IMPORT,
+                            value.equals(later) ? laterKind : Kind.IMPORT,
                             new KeyedValue(key, value),
                             cluster.getClient(),
                             (_, permit) -> scheduleTask(random.nextInt(maxDelayMicros), permit),
@@ -713,8 +729,6 @@ class EndedJobTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "an import goes above the reservation of a running restore, which does not read the key after its store")
     void aRestoreBeatsAConcurrentImportOfAnEarlierReport() {
         SimulatedJob restore = startJob(Kind.RESTORE, createReport(3000, "restored"));
         runJob(Kind.IMPORT, createReport(2000, "imported"));
@@ -739,7 +753,6 @@ class EndedJobTest {
     }
 
     @Test
-    @ExpectedToFail("a restore with --changed-before counts as made at that time")
     void theTimesOfARestoreFindTheValueOfAnEarlierLimitedRestore() {
         setValue("bad");
         cluster.runFor(Duration.ofSeconds(30));
@@ -755,7 +768,6 @@ class EndedJobTest {
     }
 
     @Test
-    @ExpectedToFail("a restored report is selected by its event time alone")
     void theTimesOfARestoreFindTheReportOfAnEarlierRestore() {
         long minMicros = (getTimeMillis() - 1000) * 1000;
         sendReport(getTimeMillis(), "bad");
@@ -764,6 +776,227 @@ class EndedJobTest {
 
         replaceKey(new KeyReplacer.Selection(minMicros, getTimeMillis() * 1000, false, getTimeMillis() * 1000));
 
+        assertThat(readAfterDelayedStores()).isEqualTo("good");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SET, false", "SET, true", "SETNEWER, false", "SETNEWER, true", "DEL, false", "DEL, true"})
+    void aRestoreOfWrongBackupsIsCorrectedWithTheSameTimes(String command, boolean hasEventTime) {
+        long minMicros = getMinDueMicros();
+        writeBadValue(command);
+        long maxMicros = (getTimeMillis() + 1000) * 1000;
+        cluster.runFor(Duration.ofMinutes(3));
+        for (String value : List.of("wrong", "wrong too")) {
+            SimulatedJob job =
+                    createDelayedJob(Kind.RESTORE, hasEventTime ? createReport(1000, value) : createValue(value));
+            job.setTimes(minMicros, maxMicros);
+            runUntilPermit(() -> job.startTask(cluster.getNode("b1")));
+            finishJob(job);
+            assertThat(readAfterDelayedStores()).isEqualTo(value);
+        }
+
+        replaceKey(new KeyReplacer.Selection(minMicros, maxMicros, false, getTimeMillis() * 1000));
+
+        assertThat(readAfterDelayedStores()).isEqualTo("good");
+    }
+
+    @ParameterizedTest
+    @MethodSource("getKindsAndHistories")
+    void onlyTimesThatEncloseAJobFindItsReportAfterLaterJobs(Kind kind, boolean hasOldReport) {
+        if (hasOldReport) {
+            sendReport(1000, "old");
+            this.<WriteResult>runRequest((service, call) -> service.delete(KEY, call));
+        }
+        cluster.runFor(Duration.ofSeconds(30));
+        long minMicros = (getTimeMillis() - 1000) * 1000;
+        runJob(kind, createReport(2000, "wrong"));
+        long maxMicros = (getTimeMillis() + 1000) * 1000;
+        cluster.runFor(Duration.ofSeconds(30));
+        // The last job writes the equal report again, above the open reservations.
+        interruptJob(Kind.RESTORE, createReport(3000, "interrupted"));
+        interruptJob(Kind.IMPORT, createValue("interrupted"));
+        delayedPermits.clear();
+        runJob(kind, createReport(2000, "wrong"));
+
+        replaceKey(new KeyReplacer.Selection(maxMicros, Long.MAX_VALUE, false, getTimeMillis() * 1000));
+        assertThat(readAfterDelayedStores()).as("with times after the job").isEqualTo("wrong");
+
+        replaceKey(new KeyReplacer.Selection(minMicros, maxMicros, false, getTimeMillis() * 1000));
+        assertThat(readAfterDelayedStores()).as("with times around the job").isEqualTo("good");
+    }
+
+    @Test
+    @ExpectedToFail("two jobs read the job times of the key, and the store of one then replaces the entry of the other")
+    void theTimesOfARestoreFindAReportThatTwoImportsWroteAtOnce() {
+        long minMicros = getMinDueMicros();
+        List<KeyedValue> backup = new ArrayList<>();
+        for (int index = 0; index < 10; index++) {
+            Key key = Key.of("vehicle:" + index);
+            backup.add(new KeyedValue(key, createValue("good")));
+            for (String nodeName : List.of("a1", "b1")) {
+                var record = new KeyedValue(key, createReport(nodeName.equals("a1") ? 3000 : 2000, "wrong"));
+                new SimulatedJob(Kind.IMPORT, record, cluster.getClient(), (_, permit) -> permit.run(), _ -> {})
+                        .startTask(cluster.getNode(nodeName));
+            }
+            cluster.runFor(Duration.ofSeconds(1));
+        }
+        var selection = new KeyReplacer.Selection(minMicros, Long.MAX_VALUE, true, getTimeMillis() * 1000);
+
+        KeyReplacer.Result result = cluster.runCommand(
+                "replace",
+                callback -> cluster.getNode("a1")
+                        .getNode()
+                        .getBackupService()
+                        .replaceKeys(backup, selection, permit -> permit.onComplete(null), callback));
+
+        assertThat(result.replacedCount()).isEqualTo(backup.size());
+    }
+
+    @Test
+    @ExpectedToFail("the store of the restore is not conditional, and RESTOREREPORT cannot tell whether it will arrive")
+    void aReportThatIsRestoredBetweenTheLastReadAndTheStoreOfALimitedRestoreStays() {
+        sendReport(1000, "first");
+        long minMicros = (getTimeMillis() - 1000) * 1000;
+        this.<WriteResult>runRequest((service, call) -> service.delete(KEY, call));
+        cluster.runFor(Duration.ofSeconds(30));
+        SimulatedJob job = createDelayedJob(Kind.RESTORE, createValue("backup"));
+        job.setTimes(minMicros, (getTimeMillis() - 20_000) * 1000);
+        runUntilPermit(() -> job.startTask(cluster.getNode("b1")));
+        // From its store on, the node of the job is cut off until RESTOREREPORT has returned.
+        var storeSent = new AtomicBoolean();
+        NetworkRule rule = cluster.getNetwork().hold(packet -> {
+            storeSent.compareAndSet(false, new String(packet.payload(), UTF_8).contains("backup"));
+            return storeSent.get() && packet.involvesHost(cluster.getNode("b1").getHost());
+        });
+        delayedPermits.removeLast().run();
+        cluster.runUntil("the job has sent its store", storeSent::get);
+        restoreReport(2000, "client");
+        rule.release();
+
+        assertThat(readAfterDelayedStores()).isEqualTo("client");
+    }
+
+    @Test
+    void timesThatEncloseARestoreLeaveAReportThatWasReplayedAtItsTimestamp() {
+        long minMicros = getMinDueMicros();
+        sendReport(getTimeMillis(), "bad");
+        runJob(Kind.RESTORE, createReport(1000, "backup"));
+        restoreReport(2000, "replayed");
+
+        replaceKey(new KeyReplacer.Selection(minMicros, Long.MAX_VALUE, false, getTimeMillis() * 1000));
+
+        assertThat(readAfterDelayedStores()).isEqualTo("replayed");
+    }
+
+    @Test
+    void theTimesOfARestoreFindAValueAboveAFutureReportWhoseImportDiedAfterItsStore() {
+        sendReport(getTimeMillis() + 120_000, "ahead");
+        long minMicros = getMinDueMicros();
+        startJob(Kind.IMPORT, createValue("wrong")).endJob(false);
+        long maxMicros = (getTimeMillis() + 1000) * 1000;
+        // No message of the job's node follows the store.
+        var storeSent = new AtomicBoolean();
+        NetworkRule rule = cluster.getNetwork().drop(packet -> {
+            boolean store = new String(packet.payload(), UTF_8).contains("wrong");
+            storeSent.compareAndSet(false, store);
+            return storeSent.get()
+                    && !store
+                    && packet.involvesHost(cluster.getNode("b1").getHost());
+        });
+        assertThat(readAfterDelayedStores()).isEqualTo("wrong");
+        cluster.getNode("b1").restart();
+        rule.remove();
+        cluster.runFor(Duration.ofMinutes(3));
+
+        replaceKey(new KeyReplacer.Selection(minMicros, maxMicros, false, getTimeMillis() * 1000));
+
+        assertThat(readAfterDelayedStores()).isEqualTo("good");
+    }
+
+    @Test
+    void aRestoreNamesAKeyWhoseWriteTimeAFailedSetHasReplaced() {
+        sendReport(getTimeMillis() + 120_000, "ahead");
+        long minMicros = getMinDueMicros();
+        setValue("bad");
+        long maxMicros = (getTimeMillis() + 1000) * 1000;
+        cluster.runFor(Duration.ofSeconds(10));
+        // Only the coordinator stores the value, and then loses its disk.
+        NetworkRule rule = cluster.getNetwork().drop(packet -> new String(packet.payload(), UTF_8).contains("unsent"));
+        SimulatedNode node = cluster.getNode("a1");
+        cluster.<Exception>runCommand(
+                "set",
+                callback -> node.getNode()
+                        .getCoordinator(0)
+                        .set(
+                                KEY,
+                                "unsent".getBytes(UTF_8),
+                                Expiry.NONE,
+                                RestoreDriver.createCall(node, Callback.of(_ -> {}, callback::onSuccess))));
+        node.restartWithDisk(SimulatedDisk::wipe);
+        rule.remove();
+        cluster.runFor(Duration.ofMinutes(3));
+
+        assertKeyIsUndecided(minMicros, maxMicros);
+    }
+
+    @Test
+    void aRestoreNamesAKeyWhoseDateAnInterruptedRestoreHasReplaced() {
+        skewAllClocks(Duration.ofHours(2));
+        setValue("ahead");
+        skewAllClocks(Duration.ZERO);
+        long minMicros = getMinDueMicros();
+        setValue("bad");
+        long maxMicros = (getTimeMillis() + 1000) * 1000;
+        cluster.runFor(Duration.ofSeconds(30));
+        interruptJob(Kind.RESTORE, createValue("interrupted"));
+        delayedPermits.clear();
+
+        assertKeyIsUndecided(minMicros, maxMicros);
+    }
+
+    @Test
+    void aRestoreNamesAKeyWithoutReportsThatWasWrittenShortlyBeforeItsTimestamp() {
+        long minMicros = setValueShortlyBeforeItsTimestamp();
+
+        assertKeyIsUndecided(minMicros, (getTimeMillis() + 1000) * 1000);
+    }
+
+    @Test
+    @ExpectedToFail("a key without reports keeps no write time, so its timestamp counts once that has passed")
+    void theTimesOfARestoreFindASetOfAKeyWithoutReportsAfterItsFutureTimestampHasPassed() {
+        long minMicros = setValueShortlyBeforeItsTimestamp();
+        long maxMicros = (getTimeMillis() + 1000) * 1000;
+        cluster.runFor(Duration.ofMinutes(3));
+
+        KeyReplacer.Result result =
+                replaceKey(new KeyReplacer.Selection(minMicros, maxMicros, false, getTimeMillis() * 1000));
+
+        assertThat(result.replacedCount() + result.undecidedCount()).isOne();
+    }
+
+    /** Returns a time before the SET. */
+    private long setValueShortlyBeforeItsTimestamp() {
+        skewAllClocks(Duration.ofMinutes(2));
+        setValue("ahead");
+        skewAllClocks(Duration.ZERO);
+        long minMicros = getMinDueMicros();
+        setValue("bad");
+        return minMicros;
+    }
+
+    /** The times enclose the SET of "bad". */
+    private void assertKeyIsUndecided(long minMicros, long maxMicros) {
+        KeyReplacer.Result result =
+                replaceKey(new KeyReplacer.Selection(minMicros, maxMicros, false, getTimeMillis() * 1000));
+        assertThat(result.undecidedKeys()).containsExactly("vehicle:1");
+        assertThat(result.undecidedCount()).isOne();
+        assertThat(readAfterDelayedStores()).isEqualTo("bad");
+
+        long laterMicros = (getTimeMillis() + 1000) * 1000;
+        assertThat(replaceKey(new KeyReplacer.Selection(laterMicros, Long.MAX_VALUE, false, laterMicros)))
+                .as("with times after every write")
+                .isEqualTo(new KeyReplacer.Result(1, 0, 0, 0, 0, List.of()));
+        replaceKey(KeyReplacer.Selection.ALL);
         assertThat(readAfterDelayedStores()).isEqualTo("good");
     }
 
@@ -959,11 +1192,14 @@ class EndedJobTest {
 
     @ParameterizedTest
     @EnumSource(Kind.class)
-    void aFinishedJobLeavesOnlyItsKey(Kind kind) {
-        runJob(kind, createReport(1000, "good"));
+    void aFinishedJobLeavesOnlyItsKeyAndTheTimeOfAReport(Kind kind) {
+        runJob(kind, createValue("good"));
         cluster.runFor(Duration.ofMinutes(3));
-
         assertThat(cluster.getNode("a1").getDisk().getImage().getRecords()).containsOnlyKeys(KEY);
+
+        runJob(kind, createReport(getTimeMillis(), "good"));
+        cluster.runFor(Duration.ofMinutes(3));
+        assertThat(cluster.getNode("a1").getDisk().getImage().getRecords()).containsOnlyKeys(KEY, JOB_TIME_KEY);
     }
 
     @Test
