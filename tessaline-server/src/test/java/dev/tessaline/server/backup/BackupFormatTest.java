@@ -68,6 +68,23 @@ class BackupFormatTest {
     }
 
     @Test
+    void aRestoredReportIsReusedOnlyIfItsValueIsEqual() throws IOException {
+        // The timestamp of a restored report is no whole millisecond.
+        var version = new Version(7003, Long.MIN_VALUE);
+        byte[] value = new byte[10_000];
+        records.put(Key.of("key"), new VersionedValue(version, value.clone(), VersionedValue.NO_EXPIRY));
+        createBackup(store, records);
+        value[0] = 1;
+        records.put(Key.of("key"), new VersionedValue(version, value, VersionedValue.NO_EXPIRY));
+
+        assertThat(readBackup(store, createBackup(store, records).id())).isEqualTo(records);
+
+        Manifest unchanged = createBackup(store, records);
+        assertThat(unchanged.writtenBytes()).isLessThan(value.length);
+        assertThat(readBackup(store, unchanged.id())).isEqualTo(records);
+    }
+
+    @Test
     void theKeyCountOmitsReservations() throws IOException {
         Key reservationKey = Key.of("\0tessaline-reservation{ab}" + "c".repeat(17));
         var withReservation =

@@ -56,7 +56,7 @@ final class TestBackups {
             for (Map.Entry<Key, VersionedValue> entry : records.entrySet()) {
                 var record = new KeyedValue(entry.getKey(), entry.getValue());
                 if (new TokenRange(firstToken, lastToken).contains(record.key().getToken())
-                        && !writer.tryAddHeader(record.getHeader())) {
+                        && !writer.tryAddHeader(record.getHeader(), PartWriter.computeFingerprint(record))) {
                     writer.addRecord(record);
                 }
             }

@@ -1,6 +1,5 @@
 package dev.tessaline.server.backup.format;
 
-import dev.tessaline.core.repair.protocol.Fingerprints;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.wire.WireWriter;
@@ -43,7 +42,7 @@ final class DataFileWriter {
         int offset = contents.size();
         record.encode(contents);
         index.writeLong(lastToken);
-        index.writeLong(Fingerprints.hashHeader(record.getHeader()));
+        index.writeLong(PartWriter.computeFingerprint(record));
         index.writeVarInt(contents.size() - offset);
         return contents.size() - offset;
     }

@@ -1,5 +1,6 @@
 package dev.tessaline.server.backup.format;
 
+import dev.tessaline.core.repair.protocol.Fingerprints;
 import dev.tessaline.core.replication.ReservationKeys;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.KeyedValue;
@@ -8,6 +9,7 @@ import dev.tessaline.server.backup.store.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** Writes one {@link Part}: it reuses the records that the previous backup has, and stores the others. Confined to one thread. */
 public final class PartWriter {
@@ -38,12 +40,31 @@ public final class PartWriter {
                 store, () -> FileNames.createNodeFileName(backupId, nodeName, ".data"), targetFileBytes);
     }
 
-    /** Adds the record of {@code header} if that needs no value, and otherwise returns false. Headers come in key order. */
-    public boolean tryAddHeader(RecordHeader header) throws IOException {
+    /**
+     * Returns the hash that identifies {@code record} in the index of a data file. It is that of its header, except for a restored report,
+     * whose version different values can share. Releases before 0.6.0 omit the value, so their entries of such records match nothing.
+     */
+    public static long computeFingerprint(KeyedValue record) {
+        RecordHeader header = record.getHeader();
+        long fingerprint = Fingerprints.hashHeader(header);
+        return header.isRestoredValue()
+                ? RecordHeader.HASHER.hashLongLongToLong(
+                        fingerprint,
+                        RecordHeader.HASHER.hashBytesToLong(
+                                Objects.requireNonNull(record.value().value())))
+                : fingerprint;
+    }
+
+    /**
+     * Adds the record of {@code header} if that needs no value, and otherwise returns false. Headers come in key order.
+     *
+     * @param fingerprint the {@link #computeFingerprint} of that record
+     */
+    public boolean tryAddHeader(RecordHeader header, long fingerprint) throws IOException {
         if (isOmitted(header)) {
             return true;
         }
-        int sizeBytes = reusedFiles.useRecord(header);
+        int sizeBytes = reusedFiles.useRecord(header, fingerprint);
         if (sizeBytes > 0) {
             countRecord(header, sizeBytes);
         }

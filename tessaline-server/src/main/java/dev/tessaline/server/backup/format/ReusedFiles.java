@@ -1,6 +1,5 @@
 package dev.tessaline.server.backup.format;
 
-import dev.tessaline.core.repair.protocol.Fingerprints;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.server.backup.store.ObjectStore;
@@ -16,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the records of a range that the files of the previous backup already hold. A record is identified by the fingerprint
- * of its key, version and expiry, so no clock and no change log is involved. Confined to one thread.
+ * Finds the records of a range that the files of the previous backup already hold. A record is identified by its
+ * {@linkplain PartWriter#computeFingerprint fingerprint}, so no clock and no change log is involved. Confined to one thread.
  *
  * <p>Old files are compacted by not reusing them: the backup then writes their remaining records again.
  */
@@ -48,10 +47,9 @@ final class ReusedFiles {
     }
 
     /** Returns the size of the stored record of {@code header}, or 0 if there is none. Tokens must not descend. */
-    int useRecord(RecordHeader header) throws IOException {
+    int useRecord(RecordHeader header, long fingerprint) throws IOException {
         long token = header.key().getToken();
         advanceTo(token);
-        long fingerprint = cursors.isEmpty() ? 0 : Fingerprints.hashHeader(header);
         int sizeBytes = 0;
         for (int index = 0; index < cursors.size() && sizeBytes == 0; index++) {
             sizeBytes = cursors.get(index).useRecord(token, fingerprint);

@@ -3,22 +3,27 @@ package dev.tessaline.server.backup.task;
 import dev.tessaline.core.backup.RangeReader;
 import dev.tessaline.core.repair.copy.KeyLookup;
 import dev.tessaline.core.repair.protocol.BlockHashes;
+import dev.tessaline.core.repair.protocol.Fingerprints;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Page;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.wire.Empty;
 import dev.tessaline.server.backup.format.PartWriter;
+import dev.tessaline.server.backup.store.ConcurrentIo;
 import dev.tessaline.server.backup.store.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the part of a backup for a prefix of a range. Where few records have changed, it scans only headers and looks the
- * changed ones up, so large cold values are not read. Confined to the task's thread.
+ * changed ones up, so large cold values are not read, other than restored reports. Confined to the task's thread.
  */
 final class CreateTask {
     /** Bounds the work that the failure of a task repeats, in a backup and in its restores. */
@@ -61,21 +66,50 @@ final class CreateTask {
         while (!finished) {
             if (scanningValues) {
                 Page<KeyedValue> page = control.awaitResult(callback -> reader.scanRecords(lastKey, callback));
-                control.runInBackground(() -> addRecords(findChangedItems(page, KeyedValue::getHeader)));
+                control.runInBackground(() -> addRecords(findChangedItems(
+                        page,
+                        KeyedValue::getHeader,
+                        record -> OptionalLong.of(PartWriter.computeFingerprint(record)))));
                 chargeRecords(page.items());
             } else {
                 Page<RecordHeader> page = control.awaitResult(callback -> reader.scanHeaders(lastKey, callback));
-                copyKeys(control.runInBackground(() -> findChangedItems(page, header -> header)).stream()
-                        .map(RecordHeader::key)
-                        .toList());
+                readRecords(findChangedKeys(page), this::addRecords);
                 control.chargeBytes(BlockHashes.estimateScanBytes(page));
             }
         }
         return lastToken;
     }
 
-    /** Adds the unchanged items of {@code page} to the part, and returns the others. A full part ends between two tokens. */
-    private <T> List<T> findChangedItems(Page<T> page, Function<T, RecordHeader> headerGetter) throws IOException {
+    /** The header of a restored report does not identify it, so its value is read first. */
+    private List<Key> findChangedKeys(Page<RecordHeader> page) throws IOException {
+        Map<RecordHeader, Long> restoredFingerprints = new HashMap<>();
+        readRecords(
+                page.items().stream()
+                        .filter(RecordHeader::isRestoredValue)
+                        .map(RecordHeader::key)
+                        .toList(),
+                records -> records.forEach(
+                        record -> restoredFingerprints.put(record.getHeader(), PartWriter.computeFingerprint(record))));
+        Function<RecordHeader, OptionalLong> fingerprintGetter = header -> {
+            if (!header.isRestoredValue()) {
+                return OptionalLong.of(Fingerprints.hashHeader(header));
+            }
+            Long fingerprint = restoredFingerprints.get(header);
+            return fingerprint == null ? OptionalLong.empty() : OptionalLong.of(fingerprint);
+        };
+        return control.runInBackground(() -> findChangedItems(page, header -> header, fingerprintGetter)).stream()
+                .map(RecordHeader::key)
+                .toList();
+    }
+
+    /**
+     * Adds the unchanged items of {@code page} to the part, and returns the others. A full part ends between two tokens.
+     *
+     * @param fingerprintGetter returns nothing for a record that has changed since the scan
+     */
+    private <T> List<T> findChangedItems(
+            Page<T> page, Function<T, RecordHeader> headerGetter, Function<T, OptionalLong> fingerprintGetter)
+            throws IOException {
         List<T> changedItems = new ArrayList<>();
         finished = page.complete();
         for (T item : page.items()) {
@@ -88,7 +122,8 @@ final class CreateTask {
                 break;
             }
             lastKey = header.key();
-            if (!writer.tryAddHeader(header)) {
+            OptionalLong fingerprint = fingerprintGetter.apply(item);
+            if (fingerprint.isEmpty() || !writer.tryAddHeader(header, fingerprint.getAsLong())) {
                 changedItems.add(item);
             }
         }
@@ -97,13 +132,16 @@ final class CreateTask {
         return changedItems;
     }
 
-    private void copyKeys(List<Key> keys) throws IOException {
-        for (int copiedCount = 0; copiedCount < keys.size(); ) {
-            List<Key> remainingKeys = keys.subList(copiedCount, keys.size());
+    private void readRecords(List<Key> keys, ConcurrentIo.Action<List<KeyedValue>> chunkHandler) throws IOException {
+        for (int readCount = 0; readCount < keys.size(); ) {
+            List<Key> remainingKeys = keys.subList(readCount, keys.size());
             KeyLookup.Result result = control.awaitResult(callback -> reader.readRecords(remainingKeys, callback));
-            control.runInBackground(() -> addRecords(result.records()));
+            control.runInBackground(() -> {
+                chunkHandler.run(result.records());
+                return Empty.INSTANCE;
+            });
             chargeRecords(result.records());
-            copiedCount += result.keyCount();
+            readCount += result.keyCount();
         }
     }
 
