@@ -26,7 +26,8 @@ reads the reservations of its key, and goes above them. The fence is only that t
 | A fence update is lost, late or repeated | It is retried like a store, and the fence only rises. No permit is requested without a quorum. |
 | A replica restarts | It acknowledged only a durable fence. |
 | A move overlaps the update | The store quorum includes the pending node, or the source replied before its state changed, and so before the last description. |
-| `recover` follows the loss of two racks or their metadata | The copies inherit the fence of the third. If that missed an update, it is lost like the writes that it missed. |
+| `recover` follows the loss of two racks | The copies inherit the fence of the third. If that missed an update, it is lost like the writes that it missed. |
+| `recover` follows the loss of their metadata | Their fences [start beyond the limit on event times](bug-L58-bounds-after-lost-metadata.md). |
 | A member runs 0.5.0 or 0.4.0 | Jobs wait for level 4. Until then every fence is 0, which is not encoded. |
 
 Two earlier fixes had the key's own record *announce* the reservation. The first did so with the new value, which was [wrong](bug-L18-job-value-stored-twice.md). The second stored the present contents again

@@ -74,7 +74,7 @@ public final class RepairService {
         RepairSettings.Streaming streaming = settings.streaming();
         this.rate = new StreamingRate(environment, requestHealth, streaming.bytesPerSecond());
         this.sendThrottle = new Throttle(environment, streaming.maxConcurrentChunks(), rate, () -> false);
-        this.pulls = PullContext.create(streaming, environment, localProcess, peers, copy, rate);
+        this.pulls = PullContext.create(streaming, environment, clusterClock, localProcess, peers, copy, rate);
         this.sharedRanges = new SharedRanges(localProcess, publishedRanges);
         this.transfers = new TransferManager(pulls, sendThrottle);
         this.restoreMarker = copy.getRestoreMarker();

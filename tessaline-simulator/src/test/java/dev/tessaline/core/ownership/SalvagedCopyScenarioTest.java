@@ -4,8 +4,17 @@ import static dev.tessaline.core.ownership.OwnershipScenario.KEY;
 import static dev.tessaline.core.ownership.OwnershipScenario.LONG_WAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.replication.EventTimeWrite;
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.simulator.client.SimulatedJob;
+import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.disk.DiskImage;
+import dev.tessaline.simulator.disk.SimulatedDisk;
+import dev.tessaline.simulator.node.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A copy that has lost its metadata and kept its records. */
@@ -32,5 +41,62 @@ class SalvagedCopyScenarioTest {
         assertThat(scenario.ownerA.getStoredValue(Key.of(KEY))).isNull();
         assertThat(scenario.ownerB.getStoredValue(Key.of(KEY))).isNull();
         scenario.healAndVerify();
+    }
+
+    @Test
+    void snapshotFromAfterARecoveryOfThreeSalvagedCopiesRevivesNoPurgedKey() {
+        // The other nodes keep the membership.
+        var large = new OwnershipScenario(6);
+        List<SimulatedNode> nodes = large.cluster.getNodes().getActiveNodes();
+        nodes.forEach(node -> node.setSeeds(nodes));
+        large.writeKey(large.ownerA);
+        large.cluster.getLiveness().awaitReplicasConverged();
+        recoverSalvagedCopies(large, List.of(large.ownerA, large.ownerB, large.ownerC));
+        DiskImage snapshot = large.ownerA.getDisk().getImage().copy();
+        large.cluster.delete(large.ownerA.getName(), KEY);
+        large.cluster.getLiveness().awaitTombstonesPurged();
+
+        large.rollBackUndetected(large.ownerA, snapshot);
+        large.cluster.awaitSettled();
+
+        assertThat(nodes).allMatch(node -> node.getStoredValue(Key.of(KEY)) == null);
+    }
+
+    @Test
+    void theStoreOfAnEndedJobLosesToASetAfterARecoveryOfTheCopiesThatHadItsFence() {
+        SimulatedCluster cluster = scenario.cluster;
+        var report = new EventTimeWrite(cluster.getSimulation().getTrueTimeMillis() + 290_000, new byte[1]);
+        List<Runnable> permits = new ArrayList<>();
+        var job = new SimulatedJob(
+                SimulatedJob.Kind.RESTORE,
+                new KeyedValue(Key.of(KEY), report.toRecord(0)),
+                cluster.getClient(),
+                (_, permit) -> permits.add(permit),
+                _ -> {});
+        // The third replica coordinates the job, and fails to store the fence.
+        scenario.ownerC.getDisk().setErrorProbability(1);
+        job.startTask(scenario.ownerC);
+        cluster.runUntil("the job has sent a permit", () -> !permits.isEmpty());
+        job.endJob(false);
+        scenario.ownerC.getDisk().setErrorProbability(0);
+        recoverSalvagedCopies(scenario, List.of(scenario.ownerA, scenario.ownerB));
+        scenario.writeKey(scenario.ownerA);
+        cluster.getLiveness().awaitReplicasConverged();
+        byte[] written = scenario.ownerA.getStoredValue(Key.of(KEY)).value();
+
+        permits.forEach(Runnable::run);
+        cluster.runFor(LONG_WAIT);
+
+        assertThat(scenario.ownerA.getStoredValue(Key.of(KEY)).value()).isEqualTo(written);
+    }
+
+    private static void recoverSalvagedCopies(OwnershipScenario scenario, List<SimulatedNode> damagedNodes) {
+        SimulatedCluster cluster = scenario.cluster;
+        damagedNodes.forEach(node -> node.restartWithDisk(SimulatedDisk::corruptMetadata));
+        cluster.runFor(LONG_WAIT);
+        cluster.<RangeSet>runCommand(
+                "recover", callback -> scenario.ownerC.getAdmin().recoverUnavailableRanges(callback::onSuccess));
+        cluster.awaitSettled();
+        cluster.runFor(LONG_WAIT);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tessaline.core.repair.pull;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.messaging.RpcMethod;
 import dev.tessaline.core.repair.copy.KeyLookup;
@@ -8,6 +9,7 @@ import dev.tessaline.core.repair.pacing.Throttle;
 import dev.tessaline.core.repair.persistence.RestoreMarker;
 import dev.tessaline.core.repair.protocol.CopyProtocol;
 import dev.tessaline.core.repair.protocol.CopyProtocol.FetchRequest;
+import dev.tessaline.core.repair.protocol.Intervals;
 import dev.tessaline.core.repair.protocol.Priority;
 import dev.tessaline.core.repair.protocol.PurgeBounds;
 import dev.tessaline.core.repair.protocol.RecordBatch;
@@ -16,6 +18,7 @@ import dev.tessaline.core.repair.protocol.RestoreStatus;
 import dev.tessaline.core.repair.protocol.ThrottledReply;
 import dev.tessaline.core.repair.protocol.ThrottledRequest;
 import dev.tessaline.core.repair.protocol.UnfinishedRestore;
+import dev.tessaline.core.replication.context.ReplicationSettings;
 import dev.tessaline.core.replication.context.ReservationFence;
 import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.ring.NodeId;
@@ -25,6 +28,8 @@ import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.RecordLoader;
+import dev.tessaline.core.time.ClusterClock;
+import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.core.wire.Encodable;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -39,6 +44,9 @@ import org.jspecify.annotations.Nullable;
  * callback runs after the end. The steps therefore need neither error handling nor checks for cancellation.
  */
 public final class PeerSession implements LocalCopy.Writer {
+    private static final long LOST_FENCE_LEAD_MICROS =
+            ReplicationSettings.DEFAULT.maxEventTimeLead().toMillis() * 1000 + ClusterClock.MAX_WRITER_SKEW_MICROS;
+
     private static final int MAX_TIMEOUT_DOUBLINGS = 3;
 
     private final PullContext context;
@@ -157,8 +165,20 @@ public final class PeerSession implements LocalCopy.Writer {
         context.copy()
                 .getReservationFence()
                 .inheritFence(
-                        priority == Priority.TRANSFER ? description.reservationFenceMicros() : ReservationFence.NONE,
+                        priority == Priority.TRANSFER ? computeFenceMicros(description) : ReservationFence.NONE,
                         failure -> continueIfOpen(failure, () -> onDurable.accept(description)));
+    }
+
+    /** A copy that has lost its metadata has lost its fence too. Jobs reserve no time beyond the limit on event times. */
+    private long computeFenceMicros(CopyProtocol.Description description) {
+        TimeBounds now = context.clusterClock().getTime();
+        boolean lostFence = description.states().stream()
+                        .anyMatch(state -> state.value().bounds().isUnknown())
+                || Intervals.select(context.copy().getBounds().getSnapshot(), getRanges()).stream()
+                        .anyMatch(bounds -> bounds.value().isUnknown());
+        return lostFence && now.isKnown() && context.localProcess().isActive(FeatureLevel.LEVEL_4)
+                ? Math.max(description.reservationFenceMicros(), now.latestMicros() + LOST_FENCE_LEAD_MICROS)
+                : description.reservationFenceMicros();
     }
 
     /** Runs {@code step} when the throttle allows. The end of the session releases the permit if the step has not. */

@@ -7,6 +7,7 @@ import dev.tessaline.core.repair.pacing.Throttle;
 import dev.tessaline.core.repair.protocol.PeerRpc;
 import dev.tessaline.core.repair.settings.RepairSettings;
 import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.time.ClusterClock;
 
 /**
  * What a node needs to merge records from its peers.
@@ -17,6 +18,7 @@ import dev.tessaline.core.runtime.Environment;
 public record PullContext(
         RepairSettings.Streaming settings,
         Environment environment,
+        ClusterClock clusterClock,
         LocalProcess localProcess,
         PeerRpc peers,
         LocalCopy copy,
@@ -27,6 +29,7 @@ public record PullContext(
     public static PullContext create(
             RepairSettings.Streaming settings,
             Environment environment,
+            ClusterClock clusterClock,
             LocalProcess localProcess,
             PeerRpc peers,
             LocalCopy copy,
@@ -34,6 +37,7 @@ public record PullContext(
         return new PullContext(
                 settings,
                 environment,
+                clusterClock,
                 localProcess,
                 peers,
                 copy,

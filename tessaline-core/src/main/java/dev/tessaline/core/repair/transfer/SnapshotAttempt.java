@@ -170,12 +170,22 @@ final class SnapshotAttempt implements RangePull.Listener {
                 state -> !listener.isValidSource(state.range(), state.value().replica()));
     }
 
-    /** Returns the source's states wherever the local copy may hold keys whose tombstones the source has erased. */
+    /**
+     * Returns the source's states wherever the local copy may hold keys whose tombstones the source has erased. An owner's bounds are unknown
+     * only between a recovery and its first purge round, so such a copy predates every purge.
+     */
     private List<Interval<CopyState>> findOutdatedIntervals() {
-        return findIntervals(
+        List<Interval<CopyState>> outdated = findIntervals(
                 session.getRanges().subtract(context.copy().getSalvagedRanges()),
-                (local, source) -> local.predatesPurgeOf(source.bounds())
-                        && !source.bounds().partial());
+                (local, source) -> isOutdated(local, source));
+        outdated.addAll(findIntervals(
+                context.copy().findOwnedRanges(session.getRanges()),
+                (local, source) -> local.isUnknown() && isOutdated(PurgeBounds.INITIAL, source)));
+        return outdated;
+    }
+
+    private static boolean isOutdated(PurgeBounds local, CopyState source) {
+        return local.predatesPurgeOf(source.bounds()) && !source.bounds().partial();
     }
 
     /**
