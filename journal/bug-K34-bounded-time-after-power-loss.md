@@ -14,5 +14,6 @@ It rests on the assumption that only one rack's clocks are wrong: if the same po
 
 **What remains.** If the power loss makes a clock ahead, or behind by less than the time since the machine's previous start, either rack may be the wrong one: a clock that is an hour ahead after a short outage reads the same as a
 correct one after an outage of an hour. A guess could delete keys or drop reports, so the refusal stays.
+That argument covers a clock that is ahead, or behind by less than the outage. One that is further behind could be convicted by a time that every node stores regularly. That is not built: it adds a write to idle nodes, and the refusal loses nothing.
 
 **Tests.** `ClusterTimeTest.twoRacksFindTheTimeAfterAPowerLossIfAClockWasAlreadyWrongBefore` and `twoRacksFindTheTimeAfterAPowerLossThatResetAClock` failed before their fixes. `twoRacksFindTheTimeAfterAPowerLossThatMadeAClockWrong` is expected to fail.

@@ -6,6 +6,7 @@
 |---|---|---|
 | K59 | `TimeChecker` allowed 2.5 s, where the tolerance is 1 s. | It allows 1.1 s. Only a `SET` before a key's first report keeps 2.5 s, since the manual allows it 2.4 s while the time is bounded. |
 | K59 | `TOMBSTONES_PURGED` asked the product which tombstones are permanent. | A tombstone may also stay only if some disk has stored a report of its key. |
+| | It then allowed a write-time record for every key with a report. | While at most one rack's clocks are wrong, it allows one only if the key or its reservation has been ahead of true time. A date may stay only in a run with timestamps far in the future. |
 | K60 | Three bugs of throttled comparisons were kept as bare seeds, which any change of the protocol sends elsewhere. | `ThrottledComparisonTest` has a scenario for each of their two causes, and fails with either fix removed. The seeds still run. |
 | | The seeds with an upgrade were split between the formats of 0.4.0 and 0.5.0, which halved the runs from 0.4.0. | Each of them runs from both. |
 | K66 | No test reached the race in which appends overwrite entries during the search for a page's end. | `ChangeFeedTest` runs the appends before each read of the search in turn. It fails without the fix. |

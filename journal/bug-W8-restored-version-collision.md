@@ -27,6 +27,8 @@ A restore is 3 microseconds above the tombstone. After a `DEL` in the last 3 mic
 | A second restore, if a third has meanwhile stored a report that expires within 10 s | The first has moved up once more. |
 
 Moving the loser up too only shifts the conflict to the next writer, as the last row shows. An atomic condition needs consensus, which [K15](bug-K15-concurrent-delete-count.md) discusses.
+The first two rows alone could be ordered by a third field of the version, just above the expired report, which changes every record format. No error can replace the wrong answer: the restore learns of the other write
+only from a replica that has already replaced it. A report of the second row that arrives after the restore is now [ordered again](bug-L54-L55-reports-race-on-future-timestamps.md).
 
 **Cost.** A read of a restored report transfers the value from two replicas. A repeated store of one reads the present value on the commit thread. A comparison transfers all restored reports of its range.
 

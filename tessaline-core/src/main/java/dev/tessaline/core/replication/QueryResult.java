@@ -15,6 +15,7 @@ final class QueryResult {
     private long highestTimestampMicros;
     private boolean storedByQuorum;
     private boolean unconfirmedReport;
+    private boolean reportHistory;
     private long fenceMicros;
     private RangeDescriptor descriptor = RangeDescriptor.UNKNOWN;
 
@@ -29,6 +30,7 @@ final class QueryResult {
         latest = secondLater ? secondRecord : firstRecord;
         fenceMicros = highestFenceMicros;
         unconfirmedReport = !equal && latest.getVersion().isReport();
+        reportHistory = hasReportHistory(firstRecord) || hasReportHistory(secondRecord);
         descriptor = quorum.descriptor();
         purgedRound = Math.max(first.purgedRound(), second.purgedRound());
         if (latest.isAbsent()) {
@@ -50,6 +52,7 @@ final class QueryResult {
         copy.purgedRound = purgedRound;
         copy.highestTimestampMicros = highestTimestampMicros;
         copy.storedByQuorum = storedByQuorum;
+        copy.reportHistory = reportHistory;
         copy.fenceMicros = fenceMicros;
         copy.descriptor = descriptor;
         return copy;
@@ -84,6 +87,11 @@ final class QueryResult {
         return unconfirmedReport;
     }
 
+    /** Returns whether a reply had a report history, which the latest record may not have inherited yet. */
+    boolean hasReportHistory() {
+        return reportHistory;
+    }
+
     void markStoredByQuorum() {
         storedByQuorum = true;
     }
@@ -101,6 +109,10 @@ final class QueryResult {
     /** The result is durable only once a quorum stores the latest record. */
     StoredRecord toStoredRecord(TimeBounds time) {
         return new StoredRecord(latest.toRecord(), sourceReplicatedRound, purgedRound, time);
+    }
+
+    private static boolean hasReportHistory(RecordBuffer record) {
+        return !record.isAbsent() && record.getVersion().hasReportHistory();
     }
 
     private static boolean isLater(RecordBuffer candidate, RecordBuffer other) {

@@ -92,7 +92,7 @@ final class RegisterOperation extends Operation {
         versions.setVersionAfter(write, query, reservedMicros, now);
         RecordBuffer record = write.getRecord();
         if (writeDates.needsDate(record.getTimestampMicros(), now)) {
-            if (!record.getVersion().hasReportHistory()) {
+            if (!query.hasReportHistory()) {
                 storeAfterDate(record, query.createCopy());
                 return;
             }

@@ -114,8 +114,27 @@ final class SetNewerOperation extends Operation {
         RecordBuffer later = selectLater(report, result.getLatest());
         if (!later.getVersion().equals(report.getVersion())) {
             ignoredCount = batch.countRequests();
+        } else if (futureOrder == null && writeDates.needsDate(result.getHighestTimestampMicros(), now)) {
+            storeAfterDate(later, result.createCopy());
+            return;
         }
         getStoreRound().startAfterQuery(StoreRound.Kind.QUERIED_REPORT, later, result);
+    }
+
+    /**
+     * After a purge under wrong clocks, a concurrent SET or DEL goes above the purged round, and so replaces {@code record} without knowing
+     * it. The date may replace that of such a write, so it is at least the present.
+     */
+    private void storeAfterDate(RecordBuffer record, QueryResult query) {
+        writeDates.storeDate(
+                batch.getKey().toKey(),
+                query.getHighestTimestampMicros(),
+                Math.max(Objects.requireNonNull(newest).getEventTimeMillis(), now.getEarliestMillis()),
+                false,
+                batch.getFirst().getDeadlineNanos(),
+                Completions.continueWith(
+                        _ -> batch.failAfterStore(),
+                        () -> getStoreRound().startAfterQuery(StoreRound.Kind.QUERIED_REPORT, record, query)));
     }
 
     /** A replica with a lower purge fence may have accepted the first store. */

@@ -1,14 +1,8 @@
 package dev.tessaline.simulator.check;
 
-import dev.tessaline.core.store.Key;
-import dev.tessaline.core.store.KeyedValue;
-import dev.tessaline.simulator.node.NodeObserver;
 import dev.tessaline.simulator.node.NodeRegistry;
-import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -36,20 +30,24 @@ public final class LivenessChecker {
             new Condition(Check.CLEANUP, ReplicaConditions::findLeftoverRecord));
 
     private final NodeRegistry nodes;
-    private final Set<Key> reportedKeys = new HashSet<>();
+    private final PermanentTombstones permanentTombstones;
 
     private record Condition(Check check, Function<NodeRegistry, @Nullable String> defectFinder) {}
 
     public LivenessChecker(NodeRegistry nodes) {
         this.nodes = nodes;
-        nodes.addObserver(new NodeObserver() {
-            @Override
-            public void onRecordStored(SimulatedNode node, KeyedValue record) {
-                if (record.value().version().isReport()) {
-                    reportedKeys.add(record.key());
-                }
-            }
-        });
+        this.permanentTombstones = new PermanentTombstones(nodes.getSimulation()::getTrueTimeMillis);
+        nodes.addObserver(permanentTombstones);
+    }
+
+    /** Lets every key that has held a report keep a write time. */
+    public void allowWrongClusterTime() {
+        permanentTombstones.allowWrongClusterTime();
+    }
+
+    /** Lets every key that has held a report keep a date. */
+    public void allowDateRecords() {
+        permanentTombstones.allowDates();
     }
 
     public void awaitTokenMapAgreement() {
@@ -67,8 +65,8 @@ public final class LivenessChecker {
     }
 
     public void awaitTombstonesPurged() {
-        var purged =
-                new Condition(Check.TOMBSTONES_PURGED, _ -> ReplicaConditions.findUnpurgedRecord(nodes, reportedKeys));
+        var purged = new Condition(
+                Check.TOMBSTONES_PURGED, _ -> ReplicaConditions.findUnpurgedRecord(nodes, permanentTombstones));
         awaitConditions(List.of(purged), REPAIR_TIMEOUT);
     }
 

@@ -4,7 +4,6 @@ import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
-import dev.tessaline.core.replication.ReservationKeys;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
@@ -81,14 +80,12 @@ final class ReplicaConditions {
                 (node, record) -> node.getState(record.key().getToken()).role() == Role.NONE);
     }
 
-    /** Only a key of {@code reportedKeys} and its write time may keep a tombstone, and only one that the product no longer tries to purge. */
-    static @Nullable String findUnpurgedRecord(NodeRegistry nodes, Set<Key> reportedKeys) {
-        Set<Key> writeTimeKeys =
-                reportedKeys.stream().map(ReservationKeys::createWriteTimeKey).collect(Collectors.toSet());
+    /** Only a key that {@code permanentTombstones} allows may keep a tombstone, and only one that the product no longer tries to purge. */
+    static @Nullable String findUnpurgedRecord(NodeRegistry nodes, PermanentTombstones permanentTombstones) {
         return findRecord(nodes, "it is deleted or expired", (node, record) -> {
             long expiresAtMillis = record.value().expiresAtMillis();
             return (record.value().isTombstone()
-                            && !((reportedKeys.contains(record.key()) || writeTimeKeys.contains(record.key()))
+                            && !(permanentTombstones.isAllowed(record.key())
                                     && record.getHeader().isPermanentTombstone()))
                     || (expiresAtMillis != VersionedValue.NO_EXPIRY
                             && expiresAtMillis <= node.getHost().getWallTimeMicros() / 1000);

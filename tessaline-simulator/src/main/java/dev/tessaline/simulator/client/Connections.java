@@ -7,6 +7,7 @@ import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.EventLoop;
+import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.simulator.check.ReplyOutcomeChecker;
 import dev.tessaline.simulator.environment.SimulatedLoop;
@@ -27,6 +28,7 @@ final class Connections implements NodeObserver {
     /** Every this many calls, one starts without room for any value, and so has to reserve it and query again. */
     private static final int CALLS_PER_SMALL_READ_LIMIT = 7;
 
+    private final NodeRegistry nodes;
     private final RandomGenerator random;
     private final Duration requestTimeout;
     private final Map<Call, SimulatedNode> openCalls = new LinkedHashMap<>();
@@ -34,8 +36,13 @@ final class Connections implements NodeObserver {
     private boolean overloaded;
 
     Connections(NodeRegistry nodes) {
+        this.nodes = nodes;
         this.random = nodes.getSimulation().createRandom();
         this.requestTimeout = nodes.getSettings().protocol().replication().requestTimeout();
+    }
+
+    void announceReportRestore(Key key) {
+        nodes.notifyObservers(observer -> observer.onReportRestoreStarted(key));
     }
 
     void setOverloaded(boolean overloaded) {

@@ -51,6 +51,7 @@ public final class ReportClient {
         EventTimeWrite report = new EventTimeWrite(eventTimeMillis, new byte[1]);
         Call call = new Call(HistoryChecker.ABSENT);
         Consumer<Boolean> check = getChecker(key).beginRestore();
+        connections.announceReportRestore(key);
         connections.sendRequest(
                 coordinator, call, (service, callback) -> service.restoreReport(key, report, callback), check);
         return call;

@@ -14,6 +14,7 @@ import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.simulator.check.Check;
 import dev.tessaline.simulator.check.CheckFailure;
+import dev.tessaline.simulator.environment.Simulation;
 import dev.tessaline.simulator.node.NodeObserver;
 import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
@@ -59,6 +60,7 @@ public final class RestoreClient implements NodeObserver {
 
     private int keyCount;
     private long checkedReadCount;
+    private boolean clusterTimeCorrect;
     private boolean stopped;
     private boolean dataLost;
 
@@ -71,6 +73,11 @@ public final class RestoreClient implements NodeObserver {
         this.scheduler = nodes.getSimulation().getScheduler();
         this.random = nodes.getSimulation().createRandom();
         this.concurrentWriteRandom = new SplittableRandom(nodes.getSimulation().getSeed());
+    }
+
+    /** Tells whether the clocks of at most one rack are wrong. */
+    public void setClusterTimeCorrect(boolean clusterTimeCorrect) {
+        this.clusterTimeCorrect = clusterTimeCorrect;
     }
 
     public void start() {
@@ -196,6 +203,21 @@ public final class RestoreClient implements NodeObserver {
 
         /** The times of the restore end at the key's {@code version}, which every later SET exceeds. */
         private void writeDuringLimitedRestore(Version version) {
+            Simulation simulation = nodes.getSimulation();
+            if (!simulation.getWallClockRange().hasFutureTimestamps()) {
+                writeDuringLimitedRestore(version.timestampMicros());
+            } else if (clusterTimeCorrect) {
+                // A timestamp far in the future is not the time of its write, so the times end between the two SETs.
+                long beforeMillis = simulation.getTrueTimeMillis() + TimeChecker.TOLERANCE_MILLIS;
+                scheduler.schedule(
+                        Duration.ofMillis(TimeChecker.TOLERANCE_MILLIS + TimeChecker.PLAIN_WRITE_TOLERANCE_MILLIS),
+                        () -> writeDuringLimitedRestore(beforeMillis * 1000));
+            } else {
+                writeDuringJob();
+            }
+        }
+
+        private void writeDuringLimitedRestore(long changedBeforeMicros) {
             byte[] value = createValue();
             Completion onEnded = Completions.joinAll(2, _ -> checkValue(value, READ_COUNT_AFTER_PAUSES));
             var job = new SimulatedJob(
@@ -204,7 +226,7 @@ public final class RestoreClient implements NodeObserver {
                     client,
                     this::deliverPermit,
                     _ -> onEnded.onComplete(null));
-            job.setChangedBefore(version.timestampMicros());
+            job.setChangedBefore(changedBeforeMicros);
             startTasks(job, 1 + random.nextInt(MAX_TASK_COUNT));
             scheduler.schedule(drawWriteDelay(), () -> writeValue(value, () -> onEnded.onComplete(null)));
         }

@@ -64,6 +64,9 @@ public final class SimulatedJob {
     }
 
     public void startTask(SimulatedNode node) {
+        if (record.value().version().isReport()) {
+            connections.announceReportRestore(record.key());
+        }
         if (kind == Kind.IMPORT) {
             importRecord(node, new byte[0]);
         } else {

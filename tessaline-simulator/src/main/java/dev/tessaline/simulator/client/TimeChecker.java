@@ -30,10 +30,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class TimeChecker {
     /** The documented tolerance of 1 s, and the duration of a round trip. */
-    private static final long TOLERANCE_MILLIS = 1100;
+    static final long TOLERANCE_MILLIS = 1100;
 
     /** While the time is only bounded, a SET of a key without a report may count as made up to 2.4 s early. */
-    private static final long PLAIN_WRITE_TOLERANCE_MILLIS = 2500;
+    static final long PLAIN_WRITE_TOLERANCE_MILLIS = 2500;
 
     private static final long TIME_TO_LIVE_MILLIS = 8000;
     private static final int READS_PER_EXPIRING_KEY = 4;

@@ -56,6 +56,11 @@ public final class Workload {
         new TimeChecker(nodes, client.getConnections(), () -> stopped).startSequences();
     }
 
+    /** Adds the requests of a {@link ReportOrderChecker}, under the same condition. */
+    public void startReportOrderChecks() {
+        new ReportOrderChecker(nodes, client, () -> stopped).startKeys();
+    }
+
     /** Sends an additional burst for a key whose range {@code node} sees in a handoff or a takeover, if it sees any. */
     public void sendBurstDuringMove(SimulatedNode node) {
         int firstIndex = random.nextInt(settings.keyCount());

@@ -53,6 +53,7 @@ import java.util.stream.Stream;
 public final class SimulatedCluster {
     private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration INIT_POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration CLOCK_STEP_DURATION = Duration.ofSeconds(10);
 
     private final Simulation simulation;
     private final NodeRegistry nodes;
@@ -60,6 +61,7 @@ public final class SimulatedCluster {
     private final LivenessChecker liveness;
     private final List<Workload> workloads = new ArrayList<>();
     private final Set<Key> usedKeys = new LinkedHashSet<>();
+    private Duration maxTimestampLead = Duration.ZERO;
 
     /** Creates a simulation without nodes. */
     public SimulatedCluster(long seed, ClusterSettings settings) {
@@ -219,7 +221,7 @@ public final class SimulatedCluster {
         liveness.awaitSettled();
         workloads.forEach(Workload::stop);
         liveness.awaitReplicasConverged();
-        liveness.awaitTombstonesPurged();
+        awaitTombstonesPurged();
         List<SimulatedNode> members = nodes.getRunningMembers();
         for (Key key : usedKeys) {
             SimulatedNode coordinator = members.get(Math.floorMod(key.getToken(), members.size()));
@@ -230,6 +232,24 @@ public final class SimulatedCluster {
             }
         }
         client.finishHistories();
+    }
+
+    /** Makes {@link #verifyFinalState} step all clocks by {@code maxLead} while it waits for the purge, and allow the dates of reset keys. */
+    public void expectFutureTimestamps(Duration maxLead) {
+        maxTimestampLead = maxLead;
+        liveness.allowWrongClusterTime();
+        liveness.allowDateRecords();
+    }
+
+    private void awaitTombstonesPurged() {
+        if (maxTimestampLead.isZero()) {
+            liveness.awaitTombstonesPurged();
+            return;
+        }
+        nodes.getAllNodes().forEach(node -> node.getHost().setClockSkew(maxTimestampLead));
+        liveness.awaitTombstonesPurged();
+        nodes.getAllNodes().forEach(node -> node.getHost().setClockSkew(Duration.ZERO));
+        runFor(CLOCK_STEP_DURATION);
     }
 
     public SimulatedNode getNode(String name) {

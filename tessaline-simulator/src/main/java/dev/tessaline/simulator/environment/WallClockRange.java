@@ -9,6 +9,7 @@ public final class WallClockRange {
     private final LongSupplier trueTimeMillis;
     private long minSkewMillis;
     private long maxSkewMillis;
+    private boolean futureTimestamps;
 
     WallClockRange(LongSupplier trueTimeMillis) {
         this.trueTimeMillis = trueTimeMillis;
@@ -25,6 +26,17 @@ public final class WallClockRange {
 
     public long getLatestMillis() {
         return trueTimeMillis.getAsLong() + maxSkewMillis;
+    }
+
+    public boolean hasFutureTimestamps() {
+        return futureTimestamps;
+    }
+
+    /** Starts the range anew, after errors that have left only timestamps far in the future, and no expiry. */
+    public void restartAfterFutureTimestamps() {
+        futureTimestamps = true;
+        minSkewMillis = 0;
+        maxSkewMillis = 0;
     }
 
     void recordSkew(long skewNanos) {

@@ -1,5 +1,6 @@
 package dev.tessaline.simulator.node;
 
+import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.MetadataBatch;
 
@@ -13,6 +14,9 @@ public interface NodeObserver {
 
     /** The node's disk now holds {@code record} or a later one. */
     default void onRecordStored(SimulatedNode node, KeyedValue record) {}
+
+    /** A job or a RESTOREREPORT is about to write a report of {@code key}. */
+    default void onReportRestoreStarted(Key key) {}
 
     /** A range deletion or a purge has become durable. */
     default void onRecordsErased(SimulatedNode node) {}

@@ -10,7 +10,8 @@ import java.util.Map;
 
 /**
  * Injects wrong clocks. In some runs they are confined to one rack and have any size, so cluster time must stay correct. In the
- * others any clock may be wrong by a few minutes, and only the checks that depend on no clock apply.
+ * others any clock may be wrong by a few minutes, or by a year in a run with {@link FutureTimestamps}, and only the checks that depend on
+ * no clock apply.
  */
 final class ClockFaults implements NodeObserver {
     private static final Duration MAX_CONFINED_SKEW = Duration.ofDays(60 * 365);
@@ -21,12 +22,15 @@ final class ClockFaults implements NodeObserver {
     private final boolean confined;
     private final int faultyRack;
     private final Map<Integer, Duration> skewsByRack = new HashMap<>();
+    private final Duration maxUnconfinedSkew;
+    private Duration commonSkew = Duration.ZERO;
 
     /** May make a rack's clocks wrong at once, so that its nodes are wrong from before their first start. */
-    ClockFaults(FaultContext context, boolean upgrading) {
+    ClockFaults(FaultContext context, boolean upgrading, boolean hasFutureTimestamps) {
         RunProfile profile = context.parameters.profile();
         this.context = context;
         this.random = context.random;
+        this.maxUnconfinedSkew = hasFutureTimestamps ? FutureTimestamps.MAX_LEAD : MAX_UNCONFINED_SKEW;
         // During an upgrade, a node that no peer answers follows its own wall clock.
         this.confined = !upgrading && (!profile.isSevere() || random.drawBoolean(0.55));
         this.faultyRack = profile.isSevere() ? random.drawInt(0, Member.RACK_COUNT - 1) : RunProfile.FAULTY_RACK;
@@ -49,6 +53,12 @@ final class ClockFaults implements NodeObserver {
         if (!confined && random.drawBoolean(0.6)) {
             context.nodes.getActiveNodes().forEach(node -> skewNode(node, FaultSchedule.WHOLE_RUN_DURATION));
         }
+    }
+
+    /** Steps every clock to {@code skew}, plus that of its rack. */
+    void setCommonSkew(Duration skew) {
+        commonSkew = skew;
+        context.nodes.getAllNodes().forEach(this::applyRackSkew);
     }
 
     void skewNode(SimulatedNode proposedNode, Duration duration) {
@@ -103,11 +113,13 @@ final class ClockFaults implements NodeObserver {
     }
 
     private void applyRackSkew(SimulatedNode node) {
-        node.getHost().setClockSkew(skewsByRack.getOrDefault(node.getRack(), Duration.ZERO));
+        node.getHost()
+                .setClockSkew(
+                        skewsByRack.getOrDefault(node.getRack(), Duration.ZERO).plus(commonSkew));
     }
 
     private Duration drawSkew() {
-        Duration maxSkew = confined ? MAX_CONFINED_SKEW : MAX_UNCONFINED_SKEW;
+        Duration maxSkew = confined ? MAX_CONFINED_SKEW : maxUnconfinedSkew;
         return random.drawMillis(10, (double) maxSkew.toMillis()).multipliedBy(random.drawBoolean(0.5) ? 1 : -1);
     }
 }

@@ -15,9 +15,10 @@ final class RestoreFaults {
     }
 
     /** Returns a client that the caller stops when the faults end. */
-    static RestoreClient startRestores(FaultContext context) {
+    static RestoreClient startRestores(FaultContext context, ClockFaults clocks) {
         var client =
                 new RestoreClient(context.nodes, context.cluster.getClient(), new RestoreFaults(context)::drawPause);
+        client.setClusterTimeCorrect(clocks.isConfinedToOneRack());
         client.start();
         return client;
     }

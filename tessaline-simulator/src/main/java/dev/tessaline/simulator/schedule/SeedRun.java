@@ -27,6 +27,7 @@ public final class SeedRun {
     private static final int SEEDS_PER_BACKUP_RUN = 4;
     private static final int SEEDS_PER_RESTORE_RUN = 2;
     private static final int SEEDS_PER_OVERLOAD_RUN = 5;
+    private static final int SEEDS_PER_FUTURE_TIMESTAMP_RUN = 7;
     private static final double DISASTER_PROBABILITY = 0.1;
     private static final Duration UNLIMITED_DAMAGE_FINAL_DURATION = Duration.ofSeconds(15);
 
@@ -37,16 +38,18 @@ public final class SeedRun {
     /** The level from which the run upgrades, if its seed has an upgrade. */
     private final FeatureLevel oldLevel;
 
+    private final boolean hasFutureTimestamps;
     private final FaultContext context;
     private final SimulatedCluster cluster;
     private final Map<String, Long> counts = new TreeMap<>();
     private long traceHash;
 
     public SeedRun(long seed) {
-        this(seed, FeatureLevel.LEVEL_2);
+        this(seed, FeatureLevel.LEVEL_2, false);
     }
 
-    private SeedRun(long seed, FeatureLevel oldLevel) {
+    private SeedRun(long seed, FeatureLevel oldLevel, boolean hasFutureTimestamps) {
+        this.hasFutureTimestamps = hasFutureTimestamps;
         this.oldLevel = oldLevel;
         RandomChoices random = new RandomChoices(new SplittableRandom(~seed));
         RunParameters parameters = RunParameters.draw(random);
@@ -55,16 +58,30 @@ public final class SeedRun {
         this.context = new FaultContext(cluster, random, parameters);
     }
 
-    /** Passes the run of {@code seed} to {@code executor}, and repeats a successful upgrade from the level of the next release. */
+    /**
+     * Passes the run of {@code seed} to {@code executor}. While the runs succeed, it repeats an upgrade from the level of the next release,
+     * and some seeds with {@link FutureTimestamps}.
+     */
     public static SeedResult runSeed(long seed, Function<SeedRun, SeedResult> executor) {
-        SeedResult first = executor.apply(new SeedRun(seed));
-        if (first.failure() != null || !first.counts().containsKey(UPGRADE_COUNT_NAME + FeatureLevel.LEVEL_2)) {
-            return first;
+        SeedResult result = executor.apply(new SeedRun(seed));
+        if (result.failure() == null && result.counts().containsKey(UPGRADE_COUNT_NAME + FeatureLevel.LEVEL_2)) {
+            result = combineResults(result, executor.apply(new SeedRun(seed, FeatureLevel.LEVEL_3, false)));
         }
-        SeedResult second = executor.apply(new SeedRun(seed, FeatureLevel.LEVEL_3));
+        if (result.failure() == null && seed % SEEDS_PER_FUTURE_TIMESTAMP_RUN == 0) {
+            result = combineResults(result, executor.apply(createFutureTimestampRun(seed)));
+        }
+        return result;
+    }
+
+    /** An upgrade starts from release 0.4.0 if {@code seed} is odd, and else from 0.5.0. */
+    static SeedRun createFutureTimestampRun(long seed) {
+        return new SeedRun(seed, seed % 2 == 0 ? FeatureLevel.LEVEL_3 : FeatureLevel.LEVEL_2, true);
+    }
+
+    private static SeedResult combineResults(SeedResult first, SeedResult second) {
         Map<String, Long> counts = new TreeMap<>(first.counts());
         second.counts().forEach((name, count) -> counts.merge(name, count, Long::sum));
-        return new SeedResult(seed, 31 * first.traceHash() + second.traceHash(), counts, second.failure());
+        return new SeedResult(first.seed(), 31 * first.traceHash() + second.traceHash(), counts, second.failure());
     }
 
     public SimulatedCluster getCluster() {
@@ -92,7 +109,7 @@ public final class SeedRun {
         Consumer<FaultKind> onInjected = kind -> counts.merge("fault " + kind, 1L, Long::sum);
 
         boolean upgrading = context.parameters.profile().isSevere() && context.random.drawBoolean(UPGRADE_PROBABILITY);
-        ClockFaults clocks = new ClockFaults(context, upgrading);
+        ClockFaults clocks = new ClockFaults(context, upgrading, hasFutureTimestamps);
         if (upgrading) {
             RollingUpgrade upgrade = new RollingUpgrade(context, oldLevel);
             onInjected = onInjected.andThen(_ -> upgrade.runStep());
@@ -109,6 +126,10 @@ public final class SeedRun {
             cluster.initialize(context.parameters.founderCount());
             cluster.awaitSettled();
         }
+        if (hasFutureTimestamps) {
+            FutureTimestamps.purgeUnderWrongClocks(context, clocks);
+            counts.put("runs with timestamps far in the future", 1L);
+        }
         for (int index = 0; index < WATCHED_TOKEN_COUNT; index++) {
             cluster.watchToken(context.random.generator().nextLong());
         }
@@ -120,12 +141,18 @@ public final class SeedRun {
 
         if (clocks.isConfinedToOneRack()) {
             workload.startTimeChecks();
+            if (hasFutureTimestamps) {
+                workload.startReportOrderChecks();
+            }
             counts.put("runs with checks against true time", 1L);
+        } else {
+            cluster.getLiveness().allowWrongClusterTime();
         }
         FaultSchedule schedule = new FaultSchedule(context, clocks, workload);
         cluster.getClient()
                 .setOverloaded(context.parameters.profile().isSevere() && seed % SEEDS_PER_OVERLOAD_RUN == 0);
-        RestoreClient restores = seed % SEEDS_PER_RESTORE_RUN == 0 ? RestoreFaults.startRestores(context) : null;
+        RestoreClient restores =
+                seed % SEEDS_PER_RESTORE_RUN == 0 ? RestoreFaults.startRestores(context, clocks) : null;
         schedule.injectFaults(onInjected);
         if (restores != null) {
             restores.stop();

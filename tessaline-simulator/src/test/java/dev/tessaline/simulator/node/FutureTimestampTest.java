@@ -55,9 +55,6 @@ class FutureTimestampTest {
     @ValueSource(strings = {"SET", "DEL", "SETNEWER"})
     void reportsAreRefusedUntilAResetAndThenTakeEffectInOrder(String command) {
         writeWhileClocksAreAhead(command);
-        Optional<String> written = readValue();
-        assertReportIsRefused("b1", getTrueTimeMillis());
-        assertThat(readValue()).isEqualTo(written);
         runWrite("DEL");
         long nowMillis = getTrueTimeMillis() + 10;
 
@@ -435,6 +432,36 @@ class FutureTimestampTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRepeatedReportChangesNothingAfterAConcurrentDeleteThatExceedsAPurgeUnderWrongClocks(boolean deletesAgain) {
+        setClockSkews(YEAR);
+        runWrite("DEL");
+        cluster.runFor(Duration.ofMinutes(3));
+        setClockSkews(Duration.ZERO);
+        NetworkRule heldDelete = holdStores("a1");
+        // The replica a1 misses the report, so its tombstone inherits no report history.
+        cluster.getNetwork()
+                .drop(packet -> packet.source().equals(cluster.getNode("b1").getHost())
+                        && packet.destination().equals(cluster.getNode("a1").getHost()));
+        List<WriteResult> results = new ArrayList<>();
+        this.<WriteResult>startRequest(
+                "a1", (service, call) -> service.delete(KEY, call), Callback.of(results::add, _ -> {}));
+        cluster.runUntil("the DEL has queried", () -> heldDelete.getMatchCount() > 0);
+        long eventTimeMillis = getTrueTimeMillis() + 60_000;
+        sendReport(eventTimeMillis, "deleted");
+        heldDelete.release();
+        cluster.runUntil("the DEL has succeeded", () -> !results.isEmpty());
+        if (deletesAgain) {
+            runWrite("DEL");
+        }
+        assertThat(readValue()).as("after the DEL").isEmpty();
+
+        sendReport(eventTimeMillis, "deleted");
+
+        assertThat(readValue()).as("after the repeated report").isEmpty();
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"SET", "SETNEWER"})
     void aRepeatedReportChangesNothingAfterAnImportAndAConcurrentDelete(String replacedCommand) {
         writeWhileClocksAreAhead("SETNEWER");
@@ -514,6 +541,41 @@ class FutureTimestampTest {
         cluster.runUntil("the report has succeeded", () -> !results.isEmpty());
 
         assertThat(readValue()).hasValue("later");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A report's date and its record are two stores, and another report can read the date in between",
+            withExceptions = AssertionError.class)
+    void anEarlierReportPassesNoDeleteThatHasReplacedAConcurrentReport() {
+        writeWhileClocksAreAhead("SETNEWER");
+        runWrite("SET");
+        sendReport(getTrueTimeMillis() + 10, "initial");
+        long eventTimeMillis = getTrueTimeMillis() + 60_000;
+        NetworkRule heldDelete = holdStores("a1");
+        cluster.getNode("a1").getDisk().setLatency(Duration.ofMillis(50));
+        NetworkRule heldDate = holdHiddenKeyRequests("c1", RequestBatch.STORE_TYPE, DATE_KEY_TYPE);
+        // Neither does the local replica of c1 show the date.
+        cluster.getNetwork()
+                .drop(packet -> packet.type() == RequestBatch.QUERY_TYPE
+                        && packet.source().equals(cluster.getNode("b1").getHost())
+                        && packet.destination().equals(cluster.getNode("c1").getHost()));
+        List<WriteResult> results = new ArrayList<>();
+        this.<WriteResult>startRequest(
+                "a1", (service, call) -> service.delete(KEY, call), Callback.of(results::add, _ -> {}));
+        cluster.runUntil("the DEL has queried", () -> heldDelete.getMatchCount() > 0);
+        var report = new EventTimeWrite(eventTimeMillis, "later".getBytes(StandardCharsets.UTF_8));
+        this.<WriteResult>startRequest(
+                "c1", (service, call) -> service.setNewer(KEY, report, call), Callback.of(results::add, _ -> {}));
+        cluster.runUntil("the report is stored", () -> heldDate.getMatchCount() > 0);
+        heldDelete.release();
+        cluster.runUntil("the DEL has succeeded", () -> results.size() == 1);
+
+        sendReport(eventTimeMillis - 1, "earlier");
+        heldDate.release();
+        cluster.runUntil("the report has succeeded", () -> results.size() == 2);
+
+        assertThat(readValue()).isIn(Optional.empty(), Optional.of("later"));
     }
 
     /** Sends a report through b1, and runs {@code writes} while its read of the key's reservations is delayed. */
@@ -686,6 +748,7 @@ class FutureTimestampTest {
         return new VersionedValue(version, "job".getBytes(StandardCharsets.UTF_8), VersionedValue.NO_EXPIRY);
     }
 
+    /** Also checks that the key then drops no report silently, before any reset. */
     private void writeWhileClocksAreAhead(String command) {
         sendReport(getTrueTimeMillis() - 1000, "initial");
         setClockSkews(YEAR);
@@ -695,6 +758,9 @@ class FutureTimestampTest {
             runWrite(command);
         }
         setClockSkews(Duration.ZERO);
+        Optional<String> written = readValue();
+        assertReportIsRefused("b1", getTrueTimeMillis());
+        assertThat(readValue()).isEqualTo(written);
     }
 
     private void setClockSkews(Duration skew) {

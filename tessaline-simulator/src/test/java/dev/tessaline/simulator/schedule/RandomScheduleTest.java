@@ -35,6 +35,7 @@ class RandomScheduleTest {
                         .toList());
         assertThat(results).anyMatch(result -> result.counts().getOrDefault("claims withdrawn", 0L) > 0);
         assertThat(results).anyMatch(result -> result.counts().getOrDefault("reads after a restore", 0L) > 0);
+        assertThat(results).anyMatch(result -> result.counts().containsKey("runs with timestamps far in the future"));
     }
 
     @ParameterizedTest
