@@ -193,6 +193,31 @@ class BackupIT {
     }
 
     @Test
+    void anotherBackupReplacesADamagedOneAndKeepsTheLateReports() throws Exception {
+        startCluster(4);
+        BackupData.writeKeys(cluster.getNode(0));
+        String intactId = runBackup("create").assertSuccess().replaceFirst("(?s).*Backup (\\S+) is complete.*", "$1");
+        runBackup("create", "--full").assertSuccess();
+        Path damagedFile = findFiles(".data").stream()
+                .filter(file -> !file.toString().contains(intactId))
+                .findFirst()
+                .orElseThrow();
+        Files.write(damagedFile, new byte[] {-1}, StandardOpenOption.WRITE);
+        cluster.close();
+        startCluster(3, "--stream-rate=1m");
+        interruptRestore("verifying");
+        try (Jedis jedis = connect(cluster.getNode(0))) {
+            sendReport(jedis, "vehicle:1", EVENT_TIME_MILLIS + 1, "late");
+            sendReport(jedis, "vehicle:2", EVENT_TIME_MILLIS - 1, "outdated");
+            runBackup("restore").assertFailure(1, "is damaged");
+
+            runBackup("restore", "--id=" + intactId).assertSuccess();
+
+            assertThat(jedis.mget("vehicle:1", "vehicle:2", "vehicle:3")).containsExactly("late", "good", "good");
+        }
+    }
+
+    @Test
     void aRestoreThatIsAbandonedWhileItRunsLoadsNothingMore() throws Exception {
         startCluster(4);
         BackupData.writeKeys(cluster.getNode(0));

@@ -30,6 +30,9 @@ public final class LocalRestore {
     /** A node that has loaded its ranges is idle while the others load theirs. */
     private static final Duration LOADED_IDLE_TIMEOUT = Duration.ofHours(1);
 
+    /** Precedes the backup id in the marker of a restore that is only prepared, so that the marker allows no load. */
+    private static final String PREPARED_PREFIX = "prepared:";
+
     private final PullContext context;
     private final RestoreMarker marker;
     private final DataPlaneBarrier barrier;
@@ -46,7 +49,14 @@ public final class LocalRestore {
 
     /** Returns the backup of the unfinished restore, if any. */
     public @Nullable String getBackupId() {
-        return marker.getBackupId();
+        String markedId = marker.getBackupId();
+        return markedId != null && isOnlyPrepared() ? markedId.substring(PREPARED_PREFIX.length()) : markedId;
+    }
+
+    /** Returns whether the unfinished restore has yet to {@link #begin} here. If that holds for every member, nothing was loaded. */
+    public boolean isOnlyPrepared() {
+        String markedId = marker.getBackupId();
+        return markedId != null && markedId.startsWith(PREPARED_PREFIX);
     }
 
     /** Returns the {@code initialPurgedRound} of the unfinished restore, or 0 if there is none. */
@@ -108,6 +118,15 @@ public final class LocalRestore {
         return marker.getEndedNumber();
     }
 
+    /**
+     * Like {@link #begin}, but allows no load, so another backup may still take the place of this one. It needs feature level 4. If the
+     * restore of {@code backupId} has begun already, it stays so.
+     */
+    public void prepare(String backupId, long initialPurgedRound, long number, Completion onDurable) {
+        boolean begun = getBackupId() != null && !isOnlyPrepared();
+        setMarker(begun ? backupId : PREPARED_PREFIX + backupId, initialPurgedRound, number, onDurable);
+    }
+
     /** Begins the restore that follows the last one of which this node knows. */
     public void begin(String backupId, long initialPurgedRound, Completion onDurable) {
         begin(backupId, initialPurgedRound, getEndedNumber() + 1, onDurable);
@@ -121,14 +140,21 @@ public final class LocalRestore {
      * @param number exceeds the {@link #getEndedNumber} of every member
      */
     public void begin(String backupId, long initialPurgedRound, long number, Completion onDurable) {
-        String otherId = getBackupId();
+        setMarker(backupId, initialPurgedRound, number, onDurable);
+    }
+
+    private void setMarker(String markedId, long initialPurgedRound, long number, Completion onDurable) {
+        String otherId = marker.getBackupId();
         if (getPurgedRound() > initialPurgedRound) {
             onDurable.onComplete(new RepairException("this node has purged tombstones since the restore began"));
         } else if (number <= getEndedNumber()) {
             onDurable.onComplete(new RepairException("the restore has ended"));
-        } else if (otherId == null || otherId.equals(backupId)) {
+        } else if (otherId == null || otherId.equals(markedId) || isOnlyPrepared()) {
+            if (otherId != null && !otherId.equals(markedId)) {
+                marker.replaceBackupId(markedId);
+            }
             loadsStopped = false;
-            marker.set(new UnfinishedRestore(backupId, initialPurgedRound), number, false, onDurable);
+            marker.set(new UnfinishedRestore(markedId, initialPurgedRound), number, false, onDurable);
         } else {
             onDurable.onComplete(new RepairException("the restore of backup %s is unfinished".formatted(otherId)));
         }

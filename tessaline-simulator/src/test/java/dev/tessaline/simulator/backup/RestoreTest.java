@@ -125,6 +125,40 @@ class RestoreTest {
     }
 
     @Test
+    void aPreparedRestoreLoadsNothingAndYieldsToAnotherBackupThatKeepsTheReports() {
+        cluster = SimulatedCluster.create(1, 3);
+        driver = new RestoreDriver(cluster, records);
+        for (SimulatedNode node : cluster.getNodes().getAllNodes()) {
+            LocalRestore restore = RestoreDriver.getRestore(node);
+            restore.prepare("damaged", restore.getPurgedRound(), 1, _ -> {});
+        }
+        sendReport(EVENT_TIME_MILLIS + 1);
+        cluster.runFor(Duration.ofSeconds(1));
+        List<Exception> loadFailures = new ArrayList<>();
+        RestoreDriver.getRestore(cluster.getNode("a1"))
+                .openRange("damaged", TokenRange.ALL)
+                .finish(loadFailures::add);
+        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(loadFailures).singleElement().asString().contains("has not begun here");
+        cluster.getNodes().getAllNodes().forEach(SimulatedNode::restart);
+        cluster.awaitSettled();
+        assertReadsRefused("a1");
+        LocalRestore restore = RestoreDriver.getRestore(cluster.getNode("a1"));
+        assertThat(restore.getBackupId()).isEqualTo("damaged");
+
+        driver.begin();
+        List<Exception> failures = new ArrayList<>();
+        restore.prepare("damaged", restore.getPurgedRound(), 1, failures::add);
+        assertThat(failures).singleElement().asString().contains("the restore of backup backup is unfinished");
+        restore.prepare(RestoreDriver.BACKUP_ID, restore.getPurgedRound(), 1, _ -> {});
+        assertThat(restore.isOnlyPrepared()).isFalse();
+        driver.complete();
+
+        assertThat(readKey(key)).isEqualTo(createReport(EVENT_TIME_MILLIS + 1).toRecord(0));
+        assertThat(readKey(records.getLast().key())).isEqualTo(records.getLast().value());
+    }
+
+    @Test
     void aSetIsRefusedUntilItCanSupersedeTheRecordOfTheBackup() {
         beginRestore(1, 3);
         long nowMillis = cluster.getNode("a1")

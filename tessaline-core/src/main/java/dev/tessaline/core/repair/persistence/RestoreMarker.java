@@ -178,6 +178,12 @@ public final class RestoreMarker {
         });
     }
 
+    /** Gives the recorded restore, of which nothing was loaded, another backup. The next {@link #set} makes that durable. */
+    public void replaceBackupId(String backupId) {
+        restore = new UnfinishedRestore(backupId, getInitialPurgedRound());
+        recordChange();
+    }
+
     /** Allows reads of {@code ranges}, whose records of the backup are durable, in later processes too. */
     public void addLoadedRanges(RangeSet ranges, Completion onDurable) {
         fence.allowReads(ranges);

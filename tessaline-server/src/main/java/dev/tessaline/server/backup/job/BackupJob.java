@@ -144,16 +144,22 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
         checkNoDamage(backup, phase.getResults().stream().flatMap(result -> result.damage().stream()));
     }
 
-    /** Loads {@code backup} into a cluster that is empty, or that has an unfinished restore of it. */
+    /** Loads {@code backup} into a cluster that is empty, or whose unfinished restore is of it or has loaded nothing. */
     public void restoreCluster(BackupCluster cluster, Manifest backup) throws IOException, InterruptedException {
         var control = new RestoreControl(cluster);
         Collection<ReplicaSummary> summaries = fetchAllSummaries(cluster, control::inspectMember);
         long initialPurgedRound = checkRestorable(summaries, backup);
-        control.selectRestoreRun();
+        control.selectRestoreRun(findRestoringIds(summaries).stream().allMatch(backup.id()::equals));
         long endedNumber = getEndedRestoreNumber(summaries);
         var beginRequest =
                 new BackupRequest(BackupRequest.Kind.BEGIN_RESTORE, backup.id(), initialPurgedRound, endedNumber + 1);
-        sendToAllMembers(cluster, control, beginRequest);
+        // Reports may arrive from here on. Until the backup is verified, the members allow no load, so another can
+        // replace it. The load phase sends beginRequest to each.
+        boolean prepares =
+                summaries.stream().allMatch(summary -> summary.fencingWrites() && summary.restoreRunId() != null);
+        var prepareRequest =
+                new BackupRequest(BackupRequest.Kind.PREPARE_RESTORE, backup.id(), initialPurgedRound, endedNumber + 1);
+        sendToAllMembers(cluster, control, prepares ? prepareRequest : beginRequest);
         try {
             verifyOnNodes(cluster, backup);
         } catch (JobException failure) {
@@ -269,12 +275,14 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
     /** Returns the highest purged round of the cluster while it was empty. */
     private static long checkRestorable(Collection<ReplicaSummary> summaries, Manifest backup) {
         List<String> restoringIds = findRestoringIds(summaries);
-        for (String id : restoringIds) {
+        for (String id : findRestoringIds(summaries.stream()
+                .filter(summary -> !summary.restoreOnlyPrepared())
+                .toList())) {
             if (!id.equals(backup.id())) {
                 throw new JobException(
-                        ("the cluster has an unfinished restore of another backup; finish it with --id %s, or start from empty data directories. "
-                                        + "To keep the reports that have arrived since, run `tessaline backup abandon-restore`, and then restore with --match '*' "
-                                        + "and the start time of the backup as --changed-before")
+                        ("the cluster may have loaded a part of another backup; finish that restore with --id %s, or start from empty data directories. "
+                                        + "Or run `tessaline backup abandon-restore`, and then restore with --match '*' and the start time of the backup as "
+                                        + "--changed-before; that replaces the reports with an earlier event time, so replay those with RESTOREREPORT")
                                 .formatted(id));
             }
         }

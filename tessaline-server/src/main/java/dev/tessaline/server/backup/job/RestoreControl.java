@@ -36,13 +36,19 @@ final class RestoreControl {
         return summary;
     }
 
-    /** Makes this the run of a restore, after all members have been inspected. */
-    void selectRestoreRun() {
+    /**
+     * Makes this the run of a restore, after all members have been inspected.
+     *
+     * @param mayJoin false if the unfinished restore has another backup, so that its command must end
+     */
+    void selectRestoreRun(boolean mayJoin) {
         List<Long> ids = previousIds.values().stream()
                 .filter(id -> id != RestoreRun.NONE)
                 .distinct()
                 .toList();
-        runId = ids.size() == 1 && ids.getFirst() > 0 && ids.getFirst() % 2 == 0 ? ids.getFirst() : runId - 1;
+        runId = mayJoin && ids.size() == 1 && ids.getFirst() > 0 && ids.getFirst() % 2 == 0
+                ? ids.getFirst()
+                : runId - 1;
     }
 
     /** Returns whether {@link #resumeRestore} has found that another command of this run has completed the restore. */

@@ -12,6 +12,7 @@ import dev.tessaline.server.admin.Json;
 import dev.tessaline.server.backup.format.FileNames;
 import java.io.Closeable;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -59,6 +60,13 @@ public final class BackupEndpoint implements Closeable {
                         completion -> restore.begin(
                                 backupId, request.initialPurgedRound(), request.restoreNumber(), completion));
             }
+            case PREPARE_RESTORE -> {
+                String backupId = requireBackupId(request);
+                yield runRestoreStep(
+                        request,
+                        completion -> restore.prepare(
+                                backupId, request.initialPurgedRound(), request.restoreNumber(), completion));
+            }
             case STOP_LOADS -> runRestoreStep(request, abandonment::stopLoads);
             case MERGE_LOADS ->
                 runRestoreStep(request, completion -> {
@@ -101,11 +109,21 @@ public final class BackupEndpoint implements Closeable {
     }
 
     private CompletableFuture<TaskStatus> pollTask(Task task, @Nullable Long answeredChallenge) {
-        if ((task.kind() == Task.Kind.REPLACE || task.kind() == Task.Kind.LOAD) && answeredChallenge == null) {
-            return CompletableFuture.completedFuture(
-                    TaskRunner.createFailure("a restore needs the command of release 0.5.0 or later", true));
+        return findRefusal(task, answeredChallenge)
+                .map(message -> CompletableFuture.completedFuture(TaskRunner.createFailure(message, true)))
+                .orElseGet(() -> tasks.pollTask(
+                        task, Objects.requireNonNullElse(answeredChallenge, PermitExchange.NO_CHALLENGE)));
+    }
+
+    /** The command of release 0.4.0 grants no permits, and that of 0.5.0 sends no start time and suspends no purges. */
+    static Optional<String> findRefusal(Task task, @Nullable Long answeredChallenge) {
+        if (task.kind() == Task.Kind.REPLACE
+                && (task.selection() == null || task.selection().startMicros() == 0)) {
+            return Optional.of("restore --match needs the command of release 0.6.0 or later");
         }
-        return tasks.pollTask(task, Objects.requireNonNullElse(answeredChallenge, PermitExchange.NO_CHALLENGE));
+        return (task.kind() == Task.Kind.REPLACE || task.kind() == Task.Kind.LOAD) && answeredChallenge == null
+                ? Optional.of("a restore needs the command of release 0.5.0 or later")
+                : Optional.empty();
     }
 
     /** The parser's message could quote a credential, so it is dropped. */
@@ -154,6 +172,7 @@ public final class BackupEndpoint implements Closeable {
                 restore.getRestoredRanges().getRanges(),
                 abandonment.getMergedRanges().getRanges(),
                 restoreRun.getId(),
-                restore.getEndedNumber());
+                restore.getEndedNumber(),
+                restore.isOnlyPrepared());
     }
 }

@@ -60,8 +60,10 @@ public record BackupRequest(
     public enum Kind {
         /** Replies with a {@link MemberList}. */
         LIST_MEMBERS,
-        /** Replies with a {@link ReplicaSummary}, as the next seven do. */
+        /** Replies with a {@link ReplicaSummary}, as the next eight do. */
         INSPECT,
+        /** Takes the arguments of BEGIN_RESTORE, and is sent from feature level 4. */
+        PREPARE_RESTORE,
         BEGIN_RESTORE,
         STOP_LOADS,
         MERGE_LOADS,

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param mergedRanges those in which the restore may be abandoned; null from release 0.4.0
  * @param restoreRunId the run that controls its restore; null from release 0.5.0 or earlier
  * @param endedRestoreNumber the latest restore that it knows to have ended, or 0
+ * @param restoreOnlyPrepared whether its unfinished restore has yet to allow loads
  */
 public record ReplicaSummary(
         String clusterId,
@@ -31,4 +32,5 @@ public record ReplicaSummary(
         List<TokenRange> restoredRanges,
         @Nullable List<TokenRange> mergedRanges,
         @Nullable Long restoreRunId,
-        long endedRestoreNumber) {}
+        long endedRestoreNumber,
+        boolean restoreOnlyPrepared) {}

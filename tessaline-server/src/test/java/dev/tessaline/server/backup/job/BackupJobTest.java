@@ -97,7 +97,8 @@ class BackupJobTest {
                         List.of(),
                         List.of(),
                         0L,
-                        endedRestoreNumber);
+                        endedRestoreNumber,
+                        false);
         };
     }
 

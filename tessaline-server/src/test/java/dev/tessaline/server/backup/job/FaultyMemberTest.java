@@ -139,7 +139,8 @@ class FaultyMemberTest {
                     List.of(),
                     List.of(),
                     upgrading && faulty ? null : 0L,
-                    0);
+                    0,
+                    false);
         }
         if (faulty) {
             healthyInspections.release(2);
