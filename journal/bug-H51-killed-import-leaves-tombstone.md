@@ -6,4 +6,4 @@ A lead of a model tester of backups. The fix of L11 introduced it, and no releas
 
 **Fix.** The [reservation fence](bug-L11-backdated-job-writes.md) replaced the announcements, so a job changes nothing of a key before its store.
 
-**Test.** `EndedJobTest.aJobThatEndsBeforeItsStoreLeavesNoRecordOfAnAbsentKey`.
+**Test.** `EndedJobTest.aJobThatEndsBeforeItsStoreLeavesNoRecordOfAnAbsentKey`. On the commit before the fix, both its cases find the tombstone.

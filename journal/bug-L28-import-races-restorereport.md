@@ -13,7 +13,14 @@ restored report's timestamp, went three above a tombstone, and went above any re
 For an import, that needs an interrupted job with a later record. For a restore, it is a valid order, but `--changed-before` should leave the key. Sharing the timestamp would let the ended job win instead.
 A second store after `RESTOREREPORT` has read the reservations again would make its value visible twice, which [lost writes before](bug-L18-job-value-stored-twice.md).
 
+No choice of versions fixes the import's case. With an ended job's report at 9,000 and the `RESTOREREPORT` at 3,000 sharing a timestamp, the import at 2,000 would have to be above the first and below the second.
+So `RESTOREREPORT` must not share the timestamp of an open reservation that it loses to. That was built, in one line of `Reservations.getReportFloorMicros`, and fixed the case. But it cannot tell an ended job from a running one:
+it then replaced the later report of a running import, without any interrupted job (`aRunningImportBeatsAnEarlierRestoreReportWhoseStoreIsDelayed`). The change was undone.
+
+The restore's case has the same form. Its last read precedes the report, and its store follows. `RESTOREREPORT` could see the reservation, but a killed restore leaves the same one. Going above it would
+[hide later reports](bug-L46-restorereport-takes-unused-reservation.md), and waiting for it would never end. Only a conditional store, and so consensus per key, closes both.
+
 **Cost.** None. An earlier `RESTOREREPORT` no longer defeats the delayed store of an ended job's later report; like any report, it is ordered by event time.
 
 **Tests.** In `EndedJobTest`, five cases of `eventTimesDecideBetweenAnImportAndAConcurrentRestoreReport` failed before the fix, and so did `anImportOfALaterValueBeatsAReportThatIsRestoredBeforeItsStore`.
-`anImportAfterAnInterruptedJobLeavesALaterReportThatIsRestoredConcurrently` is expected to fail.
+`anImportAfterAnInterruptedJobLeavesALaterReportThatIsRestoredConcurrently` and `aReportThatIsRestoredBetweenTheLastReadAndTheStoreOfALimitedRestoreStays` are expected to fail.

@@ -10,7 +10,7 @@ If another job has an earlier report above its record, it reserves and stores ag
 **Rejected.** Staying below a later report's reservation would let an ended job replace a later import. Waiting for the reservation to close needs a timeout.
 
 **Limits.** If the later record is stored between the other import's read and its store, a read can return the earlier report until the second store. If the import of the later record is interrupted then, it has to be repeated.
-Both jobs are then still running, or one has failed. To hide that state, a read would have to wait for a job that may have ended.
+To hide that state, the store would have to be conditional, or a read would have to wait for a job that may have ended. `noReadFindsTheEarlierReportOfAConcurrentImportAfterTheLaterOne` is expected to fail.
 
 **Restores.** `restore --match` at first had no read after its store, so a concurrent import of an earlier report replaced its value. It now makes the same check (`JobRead.isOvertakenByEarlierJob`), unless it deletes the key, which an import may undo.
 

@@ -411,6 +411,25 @@ class EndedJobTest {
         assertThat(readAfterDelayedStores()).isEqualTo("client");
     }
 
+    @Test
+    void aRunningImportBeatsAnEarlierRestoreReportWhoseStoreIsDelayed() {
+        this.<WriteResult>runRequest((service, call) -> service.delete(KEY, call));
+        restoreReport(1000, "first");
+        SimulatedJob job = startJob(Kind.IMPORT, createReport(9000, "imported"));
+        // From its store on, the node of RESTOREREPORT is cut off until the import has ended.
+        var storeSent = new AtomicBoolean();
+        NetworkRule rule = cluster.getNetwork().hold(packet -> {
+            storeSent.compareAndSet(false, new String(packet.payload(), UTF_8).contains("client"));
+            return storeSent.get() && packet.involvesHost(cluster.getNode("a1").getHost());
+        });
+        scheduleTask(100_000, delayedPermits.removeLast());
+        scheduleTask(900_000, rule::release);
+        restoreReport(3000, "client");
+
+        assertThat(job.hasEnded()).isTrue();
+        assertThat(readAfterDelayedStores()).isEqualTo("imported");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void anImportOfALaterValueBeatsAReportThatIsRestoredBeforeItsStore(boolean hasEventTime) {
@@ -695,6 +714,31 @@ class EndedJobTest {
                     .asString(UTF_8)
                     .isEqualTo("later");
         }
+    }
+
+    @Test
+    @ExpectedToFail("the store of the earlier report is not conditional, and stays until the other import stores again")
+    void noReadFindsTheEarlierReportOfAConcurrentImportAfterTheLaterOne() {
+        SimulatedJob laterJob = createDelayedJob(Kind.IMPORT, createReport(3000, "later"));
+        runUntilPermit(() -> laterJob.startTask(cluster.getNode("a1")));
+        startJob(Kind.IMPORT, createReport(2000, "earlier"));
+        // From its store on, the node of the second import is cut off until the later report has been read.
+        var storeSent = new AtomicBoolean();
+        NetworkRule rule = cluster.getNetwork().hold(packet -> {
+            storeSent.compareAndSet(false, new String(packet.payload(), UTF_8).contains("earlier"));
+            return storeSent.get() && packet.involvesHost(cluster.getNode("b1").getHost());
+        });
+        delayedPermits.removeLast().run();
+        cluster.runUntil("the second import has sent its store", storeSent::get);
+        delayedPermits.removeLast().run();
+        cluster.runFor(Duration.ofMillis(500));
+        VersionedValue first = this.runRequest((service, call) -> service.get(KEY, call));
+        rule.release();
+        cluster.runFor(Duration.ofMillis(500));
+        VersionedValue second = this.runRequest((service, call) -> service.get(KEY, call));
+
+        assertThat(Stream.of(first, second).map(record -> new String(record.value(), UTF_8)))
+                .isNotEqualTo(List.of("later", "earlier"));
     }
 
     @Test
