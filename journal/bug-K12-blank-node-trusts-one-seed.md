@@ -24,5 +24,24 @@ So does one foreign seed whose cluster has had a member at a silent seed's addre
 `deadSeedsThatAreNoMembersDoNotBlockAJoin` required the unsafe join; its two successors require it within 6 s instead of 33, given a second member or a name. `twoSeedsOfAnotherClusterAreNotTrusted` is expected to fail.
 
 **Two finds of a model tester of the fixes.** H59: a silent seed was compared with the members as text, so a host name never matched an advertised IP address, and the removed timeout had hidden that. Both sides are now resolved too
-(`silentSeedIsRecognizedAsAMemberUnderAnotherSpelling`). And one foreign seed is still trusted if the other seeds are blank, since new nodes that list each other beside one member look the same.
-That is W28, which a model tester of the membership fixes found. It is open, and `seedOfAnotherClusterIsNotTrustedBesideABlankSeed` is expected to fail.
+(`silentSeedIsRecognizedAsAMemberUnderAnotherSpelling`). And one foreign seed was still trusted if the other seeds were blank.
+That is [W28](bug-W28-foreign-seed-beside-blank-seeds.md). The test of H59 fails if the resolution is taken out.
+
+**A regression: names with two records.** A model tester's lead, confirmed on real processes. With three seed names of two A records each, and nodes that listen on one, `init` counted three of six seeds and failed; 0.5.0 succeeded.
+A silent address no longer counts if it is a record of the advertised name of a node that answers at another. That node is on no other side of a partition, so at most one side still has a majority.
+Nodes that advertise IP addresses give no such evidence, and their names look like three service names that a partition has halved. `init` then still fails, and says to take the silent addresses out.
+`ClusterCreationTest.secondRecordsOfTheFoundersAreNoSilentSeeds` failed without the fix.
+
+## Why the rest has no fix
+
+Without a name, a blank node knows only its seeds and their answers. In each row, those are the same in both columns, so the node must do the same in both.
+
+| Answers | Must join | Must not join |
+|---|---|---|
+| Two members of one cluster, and a silent address that was never a member's | The third seed has moved, or is an outdated DNS record. | Two seeds are foreign, and the right one is cut off. |
+| Two members, and blank nodes | A service name lists the members and the new nodes. | The founders list two foreign members. |
+| One member, and a silent or blank address of a present or former member | One seed is dead, wiped or retired. | The intended cluster has reused that address. |
+| Only members of one cluster, apart from the node itself | Any ordinary join | Every other seed is foreign. |
+
+Waiting in those cases would stop ordinary joins, and the unattended rebuild of a wiped node. Two sets of nodes with seeds of their own likewise see what one complete set sees, so `init` must trust `--expect`.
+`--cluster-name`, or a cluster secret for each cluster, supplies the missing fact for a join.

@@ -21,6 +21,7 @@ import dev.tessaline.simulator.environment.SimulatedProcess;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One node of a simulated cluster, across its processes. Its methods take no virtual time. */
@@ -30,6 +31,7 @@ public final class SimulatedNode {
     private String memberName;
     private ClusterName clusterName = ClusterName.NONE;
     private @Nullable List<NodeAddress> seeds;
+    private Function<NodeAddress, List<NodeAddress>> addressResolver = List::of;
     private String stopMessage = "";
     private @Nullable Node node;
     private NodeId lastId = NodeId.NONE;
@@ -66,7 +68,7 @@ public final class SimulatedNode {
                         clusterName,
                         host.getAddress(),
                         () -> initialSeeds,
-                        List::of,
+                        addressResolver,
                         settings.tokenCount(),
                         weight,
                         replacedName,
@@ -107,6 +109,11 @@ public final class SimulatedNode {
     /** Sets {@code --seeds} for the later processes of this node, in place of the oldest nodes. */
     public void setSeeds(List<SimulatedNode> seedNodes) {
         seeds = seedNodes.stream().map(seed -> seed.getHost().getAddress()).toList();
+    }
+
+    /** Sets the DNS records that the later processes of this node find for an address. By default each address is its only record. */
+    public void setAddressResolver(Function<NodeAddress, List<NodeAddress>> resolver) {
+        addressResolver = resolver;
     }
 
     /** Ends the process, if any, and drops its unsynced writes. The host keeps the proof for its disk. */

@@ -3,6 +3,7 @@ package dev.tessaline.simulator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.node.context.NodeListener.StopReason;
 import dev.tessaline.core.node.identity.ClusterName;
 import dev.tessaline.core.node.identity.ClusterRoster;
@@ -13,6 +14,7 @@ import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.disk.SimulatedDisk;
 import dev.tessaline.simulator.environment.NetworkRule;
 import java.time.Duration;
 import java.util.List;
@@ -23,6 +25,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes a1, b1 and c1 are the intended cluster; a2, b2 and c2 are another one. */
 class ClusterChoiceTest {
+    private static final long LOCAL_PROCESS_ID = 99;
+
     private final SimulatedCluster cluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
 
     @Test
@@ -75,9 +79,6 @@ class ClusterChoiceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "blank seeds look like nodes that join together with this one",
-            withExceptions = AssertionError.class)
     void seedOfAnotherClusterIsNotTrustedBesideABlankSeed() {
         createClusters("", "");
         SimulatedNode blankSeed = cluster.getNodes().addNode("b3");
@@ -90,6 +91,64 @@ class ClusterChoiceTest {
     }
 
     @Test
+    void foundersWithOneSeedOfAnotherClusterNameTheRemedy() {
+        createCluster("", "a2", "b2", "c2");
+        List<SimulatedNode> founders = startBlankNodes(List.of("a1", "b1", "c1"), "a1", "b1", "c2");
+        cluster.runFor(Duration.ofMinutes(1));
+
+        assertThat(founders).noneMatch(SimulatedNode::isMember);
+        assertThatThrownBy(() -> initialize(founders.getLast()))
+                .hasMessageContainingAll("a1:", "b1:", "are blank", "c2:", "--seeds");
+    }
+
+    @Test
+    void blankNodesThatListEachOtherJoinThroughTwoMembers() {
+        createCluster("", "a1", "b1", "c1");
+        List<SimulatedNode> joiners = startBlankNodes(List.of("a3", "b3", "c3"), "a3", "b3", "c3", "a1", "b1");
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(joiners).allMatch(SimulatedNode::isMember);
+    }
+
+    @Test
+    void blankNodesJoinTogetherThroughTheirOnlySeed() {
+        createCluster("", "a1", "b1", "c1");
+        List<SimulatedNode> joiners = startBlankNodes(List.of("a3", "b3", "c3"), "a1");
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(joiners).allMatch(SimulatedNode::isMember);
+    }
+
+    @Test
+    void wipedSeedsRejoinThroughTheRemainingMember() {
+        createCluster("", "a1", "b1", "c1");
+        List<SimulatedNode> wipedNodes = List.of(cluster.getNode("b1"), cluster.getNode("c1"));
+        cluster.acceptDataLoss();
+        wipedNodes.forEach(node -> node.restartWithDisk(SimulatedDisk::wipe));
+        cluster.runFor(Duration.ofSeconds(6));
+
+        assertThat(wipedNodes).allMatch(SimulatedNode::isMember);
+    }
+
+    @Test
+    void ownAnswerUnderAnotherAddressIsNoBlankSeed() {
+        createCluster("", "a1", "b1", "c1");
+        ClusterIdentity identity =
+                Objects.requireNonNull(cluster.getStatus("a1").cluster());
+        ClusterRoster roster =
+                new ClusterRoster(identity, cluster.getNode("a1").getView().getMembers(), false);
+        NodeAddress memberSeed = cluster.getNode("a1").getMember().address();
+        NodeAddress ownAlias = new NodeAddress("alias.test", memberSeed.port());
+        SeedSurvey survey = new SeedSurvey(ClusterName.NONE, LOCAL_PROCESS_ID);
+        survey.startRound(List.of(memberSeed, ownAlias));
+        survey.recordAnswer(new SeedSurvey.Answer(memberSeed, 1, identity.clusterId(), ClusterName.NONE));
+        survey.recordAnswer(
+                new SeedSurvey.Answer(ownAlias, LOCAL_PROCESS_ID, ProcessStamp.NO_CLUSTER, ClusterName.NONE));
+
+        assertThat(survey.isConfirmed(roster, List::of)).isTrue();
+    }
+
+    @Test
     void silentSeedIsRecognizedAsAMemberUnderAnotherSpelling() {
         createCluster("", "a1", "b1", "c1");
         ClusterIdentity identity =
@@ -99,7 +158,7 @@ class ClusterChoiceTest {
         NodeAddress answeringSeed = cluster.getNode("a1").getMember().address();
         NodeAddress memberAddress = cluster.getNode("b1").getMember().address();
         NodeAddress alias = new NodeAddress("alias.test", memberAddress.port());
-        SeedSurvey survey = new SeedSurvey(ClusterName.NONE);
+        SeedSurvey survey = new SeedSurvey(ClusterName.NONE, LOCAL_PROCESS_ID);
         survey.startRound(List.of(answeringSeed, alias));
         survey.recordAnswer(new SeedSurvey.Answer(answeringSeed, 1, identity.clusterId(), ClusterName.NONE));
 
@@ -242,6 +301,16 @@ class ClusterChoiceTest {
                 .addNode("a3")
                 .setSeeds(Stream.of(seedNames).map(cluster::getNode).toList());
         return restartWithName("a3", clusterName);
+    }
+
+    private List<SimulatedNode> startBlankNodes(List<String> nodeNames, String... seedNames) {
+        List<SimulatedNode> nodes =
+                nodeNames.stream().map(cluster.getNodes()::addNode).toList();
+        for (SimulatedNode node : nodes) {
+            node.setSeeds(Stream.of(seedNames).map(cluster::getNode).toList());
+            node.start();
+        }
+        return nodes;
     }
 
     private SimulatedNode restartWithName(String nodeName, String clusterName) {

@@ -7,6 +7,7 @@ import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.node.context.NodeMessages;
 import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.node.status.InitProgress.Phase;
+import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.runtime.Callback;
@@ -75,6 +76,30 @@ class ClusterCreationTest {
                 .containsExactlyInAnyOrder("a1", "b1", "c1");
         partition.remove();
         cluster.runUntil("every node is ready", () -> nodes.stream().allMatch(SimulatedNode::isReady));
+    }
+
+    /** The addresses of a9, b9 and c9, which never start, are the second records of the founders' advertised names. */
+    @Test
+    void secondRecordsOfTheFoundersAreNoSilentSeeds() {
+        List<SimulatedNode> seeds = Stream.of("a1", "b1", "c1", "a9", "b9", "c9")
+                .map(cluster.getNodes()::addNode)
+                .toList();
+        List<NodeAddress> addresses =
+                seeds.stream().map(seed -> seed.getHost().getAddress()).toList();
+        List<SimulatedNode> founders = seeds.subList(0, 3);
+        for (SimulatedNode founder : founders) {
+            founder.setSeeds(seeds);
+            founder.setAddressResolver(address -> addresses.indexOf(address) < founders.size()
+                    ? List.of(address, addresses.get(addresses.indexOf(address) + founders.size()))
+                    : List.of(address));
+            founder.start();
+        }
+        cluster.runFor(Duration.ofSeconds(2));
+
+        initialize("a1", 3);
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(founders).allMatch(SimulatedNode::isReady);
     }
 
     @Test

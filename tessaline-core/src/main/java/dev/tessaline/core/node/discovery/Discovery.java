@@ -71,7 +71,7 @@ public final class Discovery {
     Discovery(ControlContext context, ClusterName clusterName, Listener listener) {
         this.context = context;
         this.clusterName = clusterName;
-        this.survey = new SeedSurvey(clusterName);
+        this.survey = new SeedSurvey(clusterName, context.localProcess().getProcessId());
         this.listener = listener;
         context.rpc().register(NodeMessages.HELLO, (_, hello, reply) -> answerHello(hello, reply));
         context.rpc()
@@ -115,7 +115,11 @@ public final class Discovery {
                 .filter(context.settings().address()::equals)
                 .distinct()
                 .toList();
-        return survey.hasSeedMajority(localSeeds) ? List.of() : survey.listUnansweredSeeds();
+        List<List<NodeAddress>> recordsByNode = getCandidates().stream()
+                .map(Candidate::address)
+                .map(context.settings().addressResolver())
+                .toList();
+        return survey.hasSeedMajority(localSeeds, recordsByNode) ? List.of() : survey.listUnansweredSeeds();
     }
 
     /** Ends discovery with a genesis record that this process has made. */
@@ -278,10 +282,7 @@ public final class Discovery {
         }
         boolean confirmed = survey.isConfirmed(roster, context.settings().addressResolver());
         if (!confirmed) {
-            setWaitCause(
-                    ("seeds %s do not answer, and are not members of the cluster of the only seed that does; make them reachable,"
-                                    + " or if they are outdated, take them out of --seeds or add a second member, and restart this node")
-                            .formatted(survey.listUnansweredSeeds()));
+            setWaitCause(survey.describeMissingConfirmation());
         }
         return confirmed;
     }

@@ -3,6 +3,7 @@ package dev.tessaline.core.node.identity;
 import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.ring.NodeAddress;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -26,6 +27,7 @@ public final class SeedSurvey {
     private static final int SILENCE_ROUND_COUNT = 6;
 
     private final ClusterName localName;
+    private final long localProcessId;
     private final Map<Answer, Long> answerRounds = new LinkedHashMap<>();
     private final Map<NodeAddress, Long> lastRoundsBySeed = new HashMap<>();
     private List<NodeAddress> seeds = List.of();
@@ -34,8 +36,9 @@ public final class SeedSurvey {
     /** What one process at a seed's address said. A blank process has {@link ProcessStamp#NO_CLUSTER}. */
     public record Answer(NodeAddress seed, long processId, long clusterId, ClusterName clusterName) {}
 
-    public SeedSurvey(ClusterName localName) {
+    public SeedSurvey(ClusterName localName, long localProcessId) {
         this.localName = localName;
+        this.localProcessId = localProcessId;
     }
 
     public void startRound(List<NodeAddress> currentSeeds) {
@@ -87,42 +90,65 @@ public final class SeedSurvey {
     }
 
     /**
-     * Returns whether the agreed cluster of {@code roster} may be joined without the silent seeds: its name, a second
-     * process or a silent seed's address among its members confirms it. No length of silence does.
+     * Returns whether the agreed cluster of {@code roster} may be joined although other seeds are silent or blank: its name, a
+     * second process or such a seed's address among its members confirms it. No length of silence does. Blank seeds may be the
+     * founders of the intended cluster.
      *
      * @param resolver gives the IP addresses of an address, since a seed and a member may spell one differently
      */
     public boolean isConfirmed(ClusterRoster roster, Function<NodeAddress, List<NodeAddress>> resolver) {
         List<NodeAddress> silentSeeds = listUnansweredSeeds();
-        List<NodeAddress> memberSeeds = streamMemberAnswers().map(Answer::seed).toList();
+        List<NodeAddress> blankSeeds = listBlankSeeds();
+        List<NodeAddress> otherSeeds =
+                Stream.concat(silentSeeds.stream(), blankSeeds.stream()).toList();
+        List<NodeAddress> memberSeeds = listMemberSeeds();
         return localName.isSet()
                 || streamMemberAnswers().map(Answer::processId).distinct().count() > 1
-                || roster.members().stream().anyMatch(member -> silentSeeds.contains(member.address()))
-                || silentSeeds.stream().allMatch(seed -> isInOtherAddressFamily(seed, memberSeeds))
-                || resolvesToMember(silentSeeds, roster, resolver);
+                || roster.members().stream().anyMatch(member -> otherSeeds.contains(member.address()))
+                || (blankSeeds.isEmpty()
+                        && silentSeeds.stream().allMatch(seed -> isInOtherAddressFamily(seed, memberSeeds)))
+                || resolvesToMember(otherSeeds, roster, resolver);
+    }
+
+    /** Returns the cause and the remedy of a wait for {@link #isConfirmed}. */
+    public String describeMissingConfirmation() {
+        List<NodeAddress> blankSeeds = listBlankSeeds();
+        return blankSeeds.isEmpty()
+                ? ("seeds %s do not answer, and are not members of the cluster of the only seed that does; make them reachable,"
+                                + " or if they are outdated, take them out of --seeds or add a second member, and restart this node")
+                        .formatted(listUnansweredSeeds())
+                : ("seeds %s are blank, and only %s belongs to a cluster, which may not be the intended one; to join it, list only"
+                                + " its members in --seeds or add a second one; to create a new cluster, take that seed out; then restart this node")
+                        .formatted(blankSeeds, listMemberSeeds());
     }
 
     private static boolean resolvesToMember(
-            List<NodeAddress> silentSeeds, ClusterRoster roster, Function<NodeAddress, List<NodeAddress>> resolver) {
+            List<NodeAddress> otherSeeds, ClusterRoster roster, Function<NodeAddress, List<NodeAddress>> resolver) {
         Set<NodeAddress> seedAddresses =
-                silentSeeds.stream().map(resolver).flatMap(List::stream).collect(Collectors.toSet());
+                otherSeeds.stream().map(resolver).flatMap(List::stream).collect(Collectors.toSet());
         return roster.members().stream()
                 .flatMap(member -> resolver.apply(member.address()).stream())
                 .anyMatch(seedAddresses::contains);
     }
 
     /**
-     * Returns whether more seeds answer than are silent, which holds on at most one side of a partition.
+     * Returns whether more seeds answer than are silent, which holds on at most one side of a partition. A silent address of
+     * a node that answers at another one is on no other side, and does not count.
      *
      * @param localSeeds the address of this process if that is a seed too, and otherwise empty
+     * @param recordsByNode for each known blank process, the IP addresses of its advertised address
      */
-    public boolean hasSeedMajority(List<NodeAddress> localSeeds) {
+    public boolean hasSeedMajority(List<NodeAddress> localSeeds, List<List<NodeAddress>> recordsByNode) {
         List<NodeAddress> unansweredSeeds = listUnansweredSeeds();
         List<NodeAddress> reachedSeeds = Stream.concat(
                         localSeeds.stream(), seeds.stream().filter(seed -> !unansweredSeeds.contains(seed)))
                 .toList();
+        Set<NodeAddress> reachedNodeRecords = recordsByNode.stream()
+                .filter(records -> records.stream().anyMatch(reachedSeeds::contains))
+                .flatMap(List::stream)
+                .collect(Collectors.toSet());
         long silentCount = unansweredSeeds.stream()
-                .filter(seed -> !isInOtherAddressFamily(seed, reachedSeeds))
+                .filter(seed -> !isInOtherAddressFamily(seed, reachedSeeds) && !reachedNodeRecords.contains(seed))
                 .count();
         return seeds.isEmpty() || reachedSeeds.size() > silentCount;
     }
@@ -138,6 +164,22 @@ public final class SeedSurvey {
         Set<NodeAddress> answered =
                 answerRounds.keySet().stream().map(Answer::seed).collect(Collectors.toSet());
         return seeds.stream().filter(seed -> !answered.contains(seed)).toList();
+    }
+
+    /** A seed that leads to this process says nothing about the intended cluster. */
+    private List<NodeAddress> listBlankSeeds() {
+        List<NodeAddress> memberSeeds = listMemberSeeds();
+        return answerRounds.keySet().stream()
+                .filter(answer -> answer.clusterId() == ProcessStamp.NO_CLUSTER && answer.processId() != localProcessId)
+                .map(Answer::seed)
+                .filter(seed -> !memberSeeds.contains(seed))
+                .distinct()
+                .sorted(Comparator.comparing(NodeAddress::toString))
+                .toList();
+    }
+
+    private List<NodeAddress> listMemberSeeds() {
+        return streamMemberAnswers().map(Answer::seed).toList();
     }
 
     private boolean hasAwaitedSeeds() {
