@@ -14,6 +14,8 @@ public final class MessageDispatcher {
     /** Reserves a founder, which has no cluster yet. */
     private static final int RESERVE_TYPE = 12;
 
+    private static final int RESERVE_FOR_LEVEL_4_TYPE = 13;
+
     private final @Nullable Handler[] handlers = new Handler[256];
     private final LocalProcess localProcess;
     private Consumer<Sender> senderListener = _ -> {};
@@ -64,7 +66,10 @@ public final class MessageDispatcher {
     }
 
     boolean isAccepted(Sender sender, int type) {
-        return type <= LAST_DISCOVERY_TYPE || type == RESERVE_TYPE || isInCluster(sender);
+        return type <= LAST_DISCOVERY_TYPE
+                || type == RESERVE_TYPE
+                || type == RESERVE_FOR_LEVEL_4_TYPE
+                || isInCluster(sender);
     }
 
     private boolean isInCluster(Sender sender) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.node.context.NodeMessages;
 import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.node.status.InitProgress.Phase;
@@ -16,13 +17,15 @@ import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.environment.NetworkRule;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ClusterCreationTest {
-    private static final int RESERVE_TYPE = 12;
+    private static final Set<Integer> RESERVE_TYPES = Set.of(12, 13);
 
     private final SimulatedCluster cluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
 
@@ -121,11 +124,18 @@ class ClusterCreationTest {
         startBlankNodes("a1", "b1", "c1", "c2");
         initialize("a1", 4);
         cluster.runUntil("a1 has created the cluster", cluster.getNode("a1")::isMember);
+        NetworkRule blockedStreams = cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
         cluster.getNode("c2").restart();
+        cluster.runFor(Duration.ofSeconds(15));
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThatThrownBy(() -> initialize("a1", 4)).hasMessageContaining("founders [c2] stopped or restarted");
+        }
+
+        blockedStreams.remove();
         cluster.awaitSettled();
 
-        assertThatThrownBy(() -> initialize("a1", 4)).hasMessageContaining("founders [c2] stopped or restarted");
         assertThat(cluster.getNode("c2").getMember().generation()).isEqualTo(2);
+        assertThat(initialize("a1", 4).phase()).isEqualTo(Phase.DONE);
     }
 
     @Test
@@ -169,13 +179,11 @@ class ClusterCreationTest {
         assertThat(cluster.set("b1", "vehicle").isSuccessful()).isTrue();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a cluster begins at the feature level of its initiator",
-            withExceptions = AssertionError.class)
-    void founderOfAnEarlierReleaseBecomesAMember() {
+    @ParameterizedTest
+    @EnumSource(names = {"LEVEL_2", "LEVEL_3"})
+    void founderOfAnEarlierReleaseBecomesAMember(FeatureLevel oldLevel) {
         SimulatedNode oldFounder = cluster.getNodes().addNode("c1");
-        oldFounder.getHost().setSupportedLevel(FeatureLevel.LEVEL_3);
+        oldFounder.getHost().setSupportedLevel(oldLevel);
         oldFounder.start();
         startBlankNodes("a1", "b1");
 
@@ -183,6 +191,36 @@ class ClusterCreationTest {
         cluster.runFor(Duration.ofSeconds(15));
 
         assertThat(oldFounder.isReady()).isTrue();
+        assertThat(cluster.getStatus("a1").featureLevel()).isEqualTo(oldLevel);
+        assertThat(cluster.set("c1", "vehicle").isSuccessful()).isTrue();
+    }
+
+    @Test
+    void clusterOfThisReleaseBeginsAtItsLevel() {
+        startBlankNodes("a1", "b1", "c1");
+        initialize("a1", 3);
+        cluster.runUntil("a1 has created the cluster", cluster.getNode("a1")::isMember);
+
+        assertThat(cluster.getNode("a1")
+                        .getHost()
+                        .getProcess()
+                        .getLocalProcess()
+                        .getFeatureLevel())
+                .isEqualTo(FeatureLevel.LATEST);
+    }
+
+    @Test
+    void levelRisesAfterAFounderWasMistakenForAnEarlierRelease() {
+        cluster.getNetwork().drop(packet -> packet.type() == NodeMessages.RESERVE_FOR_LEVEL_4.type());
+        startBlankNodes("a1", "b1", "c1");
+
+        initialize("a1", 3);
+        cluster.runFor(Duration.ofSeconds(6));
+
+        assertThat(Stream.of("a1", "b1", "c1")
+                        .map(name -> cluster.getStatus(name).featureLevel()))
+                .containsOnly(FeatureLevel.LATEST);
+        cluster.verifyFinalState();
     }
 
     @Test
@@ -245,11 +283,11 @@ class ClusterCreationTest {
         SimulatedNode first = cluster.getNode("a1");
         SimulatedNode second = cluster.getNode("b1");
         NetworkRule loss = cluster.getNetwork()
-                .drop(packet -> packet.type() == RESERVE_TYPE
+                .drop(packet -> RESERVE_TYPES.contains(packet.type())
                         && packet.source().equals(first.getHost())
                         && !packet.destination().equals(second.getHost()));
         // The first attempt times out, so that the next outranks that of a restarted process.
-        NetworkRule totalLoss = cluster.getNetwork().drop(packet -> packet.type() == RESERVE_TYPE);
+        NetworkRule totalLoss = cluster.getNetwork().drop(packet -> RESERVE_TYPES.contains(packet.type()));
         initialize("a1", 3);
         cluster.runFor(Duration.ofSeconds(11));
         totalLoss.remove();
@@ -284,10 +322,19 @@ class ClusterCreationTest {
         cluster.runFor(Duration.ofSeconds(2));
     }
 
+    /** A refusal is thrown only after the command, since an exception from its callback would end the node's control loop. */
     private InitProgress initialize(String nodeName, int expectedCount) {
-        return cluster.runCommand(
+        Object result = cluster.<Object>runCommand(
                 "init",
-                callback ->
-                        cluster.getNode(nodeName).getAdmin().initialize(expectedCount, TokenScheme.GROUPED, callback));
+                callback -> cluster.getNode(nodeName)
+                        .getAdmin()
+                        .initialize(
+                                expectedCount,
+                                TokenScheme.GROUPED,
+                                Callback.of(callback::onSuccess, callback::onSuccess)));
+        if (result instanceof Exception refusal) {
+            throw new IllegalStateException("init failed: " + refusal.getMessage(), refusal);
+        }
+        return (InitProgress) result;
     }
 }

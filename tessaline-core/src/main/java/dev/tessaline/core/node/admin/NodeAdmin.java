@@ -83,7 +83,17 @@ public final class NodeAdmin {
 
     /** Creates a cluster of {@code expectedCount} blank nodes. The caller repeats the call until the phase is final. */
     public void initialize(int expectedCount, TokenScheme scheme, Callback<InitProgress> callback) {
-        creation.initialize(expectedCount, scheme, callback);
+        if (!creation.hasFailedFounders() || !lifecycle.isStarted()) {
+            creation.initialize(expectedCount, scheme, callback);
+            return;
+        }
+        getStatus(status -> {
+            creation.retainFailedFounders(status.nodes().stream()
+                    .filter(node -> node.report() == null || !node.report().ready())
+                    .map(node -> node.member().name())
+                    .toList());
+            creation.initialize(expectedCount, scheme, callback);
+        });
     }
 
     public String getLocalName() {

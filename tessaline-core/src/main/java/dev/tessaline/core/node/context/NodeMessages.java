@@ -21,7 +21,7 @@ import dev.tessaline.core.wire.WireWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The calls of this package. Types 1 to 3 and 12 also work between processes that share no cluster. */
+/** The calls of this package. Types 1 to 3, 12 and 13 also work between processes that share no cluster. */
 public final class NodeMessages {
     /** Exchanges candidates. The reply's stamp tells which process, of which cluster, listens at an address. */
     public static final RpcMethod<Hello, Hello> HELLO = new RpcMethod<>(1, Lane.DATAGRAM, Hello::decode, Hello::decode);
@@ -32,6 +32,10 @@ public final class NodeMessages {
     /** Asks a blank process to become a founder for no other attempt to create a cluster. */
     public static final RpcMethod<ReservationRequest, Reservation> RESERVE =
             new RpcMethod<>(12, Lane.DATAGRAM, ReservationRequest::decode, Reservation::decode);
+
+    /** Like {@link #RESERVE}, but only a release that supports level 4 answers it. Earlier releases drop it. */
+    public static final RpcMethod<ReservationRequest, Reservation> RESERVE_FOR_LEVEL_4 =
+            new RpcMethod<>(13, Lane.DATAGRAM, ReservationRequest::decode, Reservation::decode);
 
     /** Tells a founder the address from which it can fetch the genesis record. */
     public static final RpcMethod<NodeAddress, Empty> INVITE =

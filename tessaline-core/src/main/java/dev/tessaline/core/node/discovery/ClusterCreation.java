@@ -1,5 +1,6 @@
 package dev.tessaline.core.node.discovery;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.node.context.ControlContext;
@@ -63,7 +64,7 @@ public final class ClusterCreation {
                     checkWeights(candidates, scheme);
                     if (checkSeedsAnswer()) {
                         reservations.startAttemptIfIdle(
-                                candidates, () -> startDistribution(createGenesis(candidates, scheme)));
+                                candidates, level -> startDistribution(createGenesis(candidates, scheme), level));
                     }
                 } else {
                     seedDeadlineNanos = null;
@@ -73,6 +74,16 @@ public final class ClusterCreation {
                 callback.onFailure(e);
             }
         });
+    }
+
+    /** Returns whether {@link #initialize} fails because of founders that did not confirm the cluster. */
+    public boolean hasFailedFounders() {
+        return !failedNames.isEmpty();
+    }
+
+    /** Forgets the failed founders that are not among {@code unreadyNames}, since they have rebuilt or departed. */
+    public void retainFailedFounders(List<String> unreadyNames) {
+        failedNames.retainAll(unreadyNames);
     }
 
     /** Returns whether most seeds answer, and fails once they have not for {@link #SEED_TIMEOUT}. */
@@ -190,11 +201,11 @@ public final class ClusterCreation {
         return new ClusterRoster(cluster, founders, true);
     }
 
-    private void startDistribution(ClusterRoster genesis) {
+    private void startDistribution(ClusterRoster genesis, FeatureLevel level) {
         founderCount = genesis.members().size();
         awaitedFounders.addAll(genesis.members());
         sources.add(context.settings().address());
-        discovery.acceptOwnGenesis(genesis);
+        discovery.acceptOwnGenesis(genesis, level);
         inviteFounders(genesis.cluster().clusterId(), context.getTimeNanos() + ACCEPT_TIMEOUT.toNanos());
     }
 

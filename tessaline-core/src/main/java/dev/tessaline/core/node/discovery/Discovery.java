@@ -122,10 +122,10 @@ public final class Discovery {
         return survey.hasSeedMajority(localSeeds, recordsByNode) ? List.of() : survey.listUnansweredSeeds();
     }
 
-    /** Ends discovery with a genesis record that this process has made. */
-    void acceptOwnGenesis(ClusterRoster genesis) {
+    /** Ends discovery with a genesis record that this process has made, for a cluster that begins at {@code featureLevel}. */
+    void acceptOwnGenesis(ClusterRoster genesis, FeatureLevel featureLevel) {
         listener.markInitiator();
-        acceptRoster(genesis, context.localProcess().getSupportedLevel());
+        acceptRoster(genesis, featureLevel);
     }
 
     /** See {@link Listener#isInitiator}. */

@@ -1,6 +1,9 @@
 package dev.tessaline.core.node.discovery;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.ProcessStamp;
+import dev.tessaline.core.messaging.Rpc;
+import dev.tessaline.core.messaging.RpcMethod;
 import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.node.context.ControlContext;
 import dev.tessaline.core.node.context.NodeMessages;
@@ -16,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +34,9 @@ final class FounderReservations {
     private static final Duration REQUEST_INTERVAL = Duration.ofMillis(100);
     private static final int MAX_REQUESTS_PER_ROUND = 100;
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
+
+    /** A founder that is silent for this long may run an earlier release, and also gets the request of that release. */
+    private static final Duration OLD_RELEASE_DELAY = Duration.ofSeconds(3);
 
     /** After a sign of another attempt, a process starts none for one to two times this long. */
     private static final Duration BACKOFF = Duration.ofSeconds(2);
@@ -47,16 +54,21 @@ final class FounderReservations {
         this.context = context;
         this.discovery = discovery;
         this.backoffDeadlineNanos = context.getTimeNanos();
-        context.rpc().register(NodeMessages.RESERVE, (_, request, reply) -> reply.accept(reserveProcess(request)));
+        Rpc.Server<ReservationRequest, Reservation> server =
+                (_, request, reply) -> reply.accept(reserveProcess(request));
+        context.rpc().register(NodeMessages.RESERVE, server);
+        if (supportsLevel4()) {
+            context.rpc().register(NodeMessages.RESERVE_FOR_LEVEL_4, server);
+        }
     }
 
     /**
      * Starts to reserve {@code founders} unless an attempt is under way, here or elsewhere. If it succeeds, {@code
-     * onReserved} must end discovery before it returns.
+     * onReserved} gets a feature level that every founder supports, and must end discovery before it returns.
      *
      * @throws AdminException once, if the previous attempt failed for a cause that needs the operator
      */
-    void startAttemptIfIdle(List<Candidate> founders, Runnable onReserved) throws AdminException {
+    void startAttemptIfIdle(List<Candidate> founders, Consumer<FeatureLevel> onReserved) throws AdminException {
         if (failureMessage != null) {
             AdminException failure = new AdminException(failureMessage);
             failureMessage = null;
@@ -101,6 +113,10 @@ final class FounderReservations {
         }
     }
 
+    private boolean supportsLevel4() {
+        return context.localProcess().getSupportedLevel().isAtLeast(FeatureLevel.LEVEL_4);
+    }
+
     private boolean isLocal(CreationAttempt attempt) {
         return attempt.processId() == context.localProcess().getProcessId();
     }
@@ -111,13 +127,15 @@ final class FounderReservations {
                 context.localProcess().getProcessId(),
                 context.settings().name());
         private final long deadlineNanos = context.getTimeNanos() + ATTEMPT_TIMEOUT.toNanos();
+        private final long oldReleaseDeadlineNanos = context.getTimeNanos() + OLD_RELEASE_DELAY.toNanos();
         private final List<Candidate> founders;
-        private final Runnable onReserved;
+        private final Consumer<FeatureLevel> onReserved;
         private final Queue<Candidate> awaitedFounders;
         private final Set<String> answeredNames = new HashSet<>();
+        private final Set<Candidate> level4Founders = new HashSet<>();
         private final Map<Candidate, CreationAttempt> earlierHolders = new HashMap<>();
 
-        LocalAttempt(List<Candidate> founders, Runnable onReserved) {
+        LocalAttempt(List<Candidate> founders, Consumer<FeatureLevel> onReserved) {
             this.founders = founders;
             this.onReserved = onReserved;
             this.awaitedFounders = new ArrayDeque<>(founders);
@@ -134,21 +152,38 @@ final class FounderReservations {
             for (int count = Math.min(awaitedFounders.size(), MAX_REQUESTS_PER_ROUND); count > 0; count--) {
                 Candidate founder = awaitedFounders.remove();
                 awaitedFounders.add(founder);
-                sendRequest(founder);
+                if (supportsLevel4()) {
+                    sendRequest(founder, NodeMessages.RESERVE_FOR_LEVEL_4);
+                }
+                if (!supportsLevel4() || context.getTimeNanos() - oldReleaseDeadlineNanos > 0) {
+                    sendRequest(founder, NodeMessages.RESERVE);
+                }
             }
             context.getLoop().schedule(REQUEST_INTERVAL, this::sendRequests);
         }
 
-        private void sendRequest(Candidate founder) {
+        private void sendRequest(Candidate founder, RpcMethod<ReservationRequest, Reservation> method) {
             CreationAttempt earlier = earlierHolders.get(founder);
             boolean ended = earlier != null && answeredNames.contains(earlier.initiatorName());
             context.rpc()
                     .call(
-                            NodeMessages.RESERVE,
+                            method,
                             founder.address(),
                             new ReservationRequest(attempt, ended ? earlier : null),
                             Discovery.CALL_TIMEOUT,
-                            (stamp, reservation) -> handleReply(founder, stamp, reservation.holder()));
+                            (stamp, reservation) -> {
+                                if (method.equals(NodeMessages.RESERVE_FOR_LEVEL_4)) {
+                                    level4Founders.add(founder);
+                                }
+                                handleReply(founder, stamp, reservation.holder());
+                            });
+        }
+
+        /** The members raise a level that is too low as soon as all of them run. */
+        private FeatureLevel selectFirstLevel() {
+            return supportsLevel4() && !level4Founders.containsAll(founders)
+                    ? FeatureLevel.OLDEST_SERVED
+                    : context.localProcess().getSupportedLevel();
         }
 
         private void handleReply(Candidate founder, ProcessStamp stamp, @Nullable CreationAttempt founderHolder) {
@@ -166,7 +201,7 @@ final class FounderReservations {
 
                 if (awaitedFounders.isEmpty()) {
                     localAttempt = null;
-                    onReserved.run();
+                    onReserved.accept(selectFirstLevel());
                 }
             }
         }
