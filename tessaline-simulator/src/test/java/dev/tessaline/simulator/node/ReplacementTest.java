@@ -27,8 +27,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplacementTest {
     private SimulatedCluster cluster = SimulatedCluster.create(1, 9);
@@ -93,6 +93,42 @@ class ReplacementTest {
 
         assertThat(listSets("a4")).containsExactly(0, 3);
         assertThat(getState("a1")).isEqualTo(NodeState.LEFT);
+    }
+
+    /** The lower id wins the token sets of two JOINING nodes, and the names give both orders. */
+    @ParameterizedTest
+    @CsvSource({"a4, a5", "a5, a4"})
+    void deadJoiningPredecessorIsRemoved(String predecessorName, String successorName) {
+        NetworkRule blockedStreams = cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
+        SimulatedNode predecessor = cluster.join(predecessorName);
+        cluster.runFor(Duration.ofSeconds(5));
+        List<Integer> expectedSets = listSets(predecessorName);
+        predecessor.retire();
+        blockedStreams.remove();
+        cluster.runFor(Duration.ofSeconds(15));
+
+        startReplacement(successorName, predecessorName);
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(getState(predecessorName)).isEqualTo(NodeState.REMOVED);
+        assertThat(listSets(successorName)).isEqualTo(expectedSets);
+        cluster.verifyFinalState();
+    }
+
+    @Test
+    void leftoverSettingOfANormalNodeDoesNotRetireItsOwnReplacement() {
+        NetworkRule blockedRequests = cluster.getNetwork()
+                .drop(packet -> packet.requestType() == NodeMessages.REQUEST_LEAVE.type()
+                        && packet.source().getName().equals("a4"));
+        startReplacement("a4", "a2");
+        cluster.runFor(Duration.ofSeconds(5));
+        cluster.getNode("a2").setReplacedName("a4");
+        cluster.getNode("a2").restart();
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(getState("a4")).isEqualTo(NodeState.JOINING);
+
+        blockedRequests.remove();
+        awaitState("a2", NodeState.LEFT);
     }
 
     @Test
@@ -341,7 +377,6 @@ class ReplacementTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the replacement selects other token sets and joins", withExceptions = AssertionError.class)
     void replacementAwaitsItsOwnCancelAfterThatOfThePredecessor() {
         RangeSet expectedRanges = getTargetRanges("a2");
         NetworkRule blockedStreams = cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
@@ -360,6 +395,43 @@ class ReplacementTest {
         cancelMove("a4");
         cluster.verifyFinalState();
         assertThat(getState("a4")).isEqualTo(NodeState.LEFT);
+    }
+
+    /** With weight 2, the replacement keeps a set that the predecessor never had. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void replacementWithoutItsOwnCancelJoinsAfterTheTimeout(int weight) {
+        NetworkRule blockedStreams = cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
+        SimulatedNode spare = cluster.getNodes().addNode("a4");
+        spare.setReplacedName("a2");
+        spare.setWeight(weight);
+        spare.start();
+        awaitState("a2", NodeState.LEAVING);
+        cancelMove("a2");
+        blockedStreams.remove();
+        cluster.runFor(Duration.ofSeconds(50));
+        assertThat(spare.getNode().getHealth().findProblems()).asString().contains("tessaline cancel --host a4:");
+
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(getState("a4")).isEqualTo(NodeState.NORMAL);
+        assertThat(listSets("a2")).containsExactly(1);
+    }
+
+    @Test
+    void timeoutOfTheSecondCancelBeginsOnceTheRangesAreHandedBack() {
+        SimulatedNode spare = startReplacement("a4", "a2");
+        cluster.runUntil(
+                "a4 votes on a range",
+                () -> !spare.getNode().getPublishedRanges().getVotingRanges().isEmpty());
+        NetworkRule blockedStreams = cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
+        cancelMove("a2");
+        cluster.runFor(Duration.ofSeconds(70));
+        blockedStreams.remove();
+        cluster.runFor(Duration.ofSeconds(45));
+
+        assertThat(cluster.getNode("a2").isReady()).isTrue();
+        assertThat(getState("a4")).isEqualTo(NodeState.JOINING);
     }
 
     @Test

@@ -8,6 +8,7 @@ import dev.tessaline.core.node.context.ControlContext;
 import dev.tessaline.core.node.context.NodeMessages;
 import dev.tessaline.core.node.discovery.JoinTokens;
 import dev.tessaline.core.node.status.ClusterStatus;
+import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;
@@ -33,26 +34,40 @@ final class NodeReplacement {
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
     private static final Duration BLOCKED_THRESHOLD = Duration.ofSeconds(20);
 
+    /** How long a node awaits its own cancel after that of its predecessor, once it has handed the ranges back. */
+    private static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(60);
+
     private final ControlContext context;
     private final MembershipService membership;
     private final Consumer<Consumer<ClusterStatus>> statusSource;
+    private final PublishedRanges publishedRanges;
     private @Nullable NodeId pendingPredecessorId;
     private long startNanos;
 
+    /** Set while this node is JOINING and a cancel of the predecessor's leave would make it wait for its own. */
+    private @Nullable NodeId replacedId;
+
     /** Whether the predecessor was LEAVING before this node joined, and has not answered since. Any other leaver may be handing off to it. */
     private boolean silentLeaver;
+
+    /** Whether this process began as a JOINING member. For any other, {@code --replace} may be left from a finished replacement. */
+    private boolean startedJoining;
 
     private boolean publishingLeave;
 
     /** @param statusSource passes the result of a new status poll to its argument */
     NodeReplacement(
-            ControlContext context, MembershipService membership, Consumer<Consumer<ClusterStatus>> statusSource) {
+            ControlContext context,
+            MembershipService membership,
+            PublishedRanges publishedRanges,
+            Consumer<Consumer<ClusterStatus>> statusSource) {
+        this.publishedRanges = publishedRanges;
         this.context = context;
         this.membership = membership;
         this.statusSource = statusSource;
     }
 
-    /** Runs {@code onEnd} when {@link #isPending} becomes false. */
+    /** Runs {@code onEnd} whenever {@link #isPending} may have become false without a change of the token map. */
     void start(Runnable onEnd) {
         context.rpc().register(NodeMessages.REQUEST_LEAVE, this::handleLeaveRequest);
         Member local = getMember(context.localProcess().getNodeId());
@@ -78,19 +93,55 @@ final class NodeReplacement {
                 .ifPresent(predecessor -> {
                     pendingPredecessorId = predecessor.id();
                     startNanos = context.getTimeNanos();
+                    startedJoining = local.state() == NodeState.JOINING;
                     silentLeaver = predecessor.state() == NodeState.LEAVING && local.generation() == 1;
                     context.getLog().info("replacing %s, with %s".formatted(predecessor.name(), sets));
                     context.getLoop().schedule(START_DELAY, () -> advanceDeparture(predecessor.id(), onEnd));
+                    replacedId = predecessor.id();
+                    limitCancelWait(Duration.ZERO, onEnd);
                 });
     }
 
     /** Returns whether this node must keep its sets although the predecessor may still have precedence. */
     boolean isPending() {
-        return pendingPredecessorId != null;
+        return pendingPredecessorId != null || isAwaitingCancel();
+    }
+
+    /** With other sets, this node would finish its join before the cancel of the predecessor's leave returns. */
+    private boolean isAwaitingCancel() {
+        if (replacedId == null) {
+            return false;
+        }
+        Member local = getMember(context.localProcess().getNodeId());
+        Member predecessor = getMember(replacedId);
+        return local.state() == NodeState.JOINING && predecessor.state().isStaying() && !mayReplace(local, predecessor);
+    }
+
+    /** Ends the wait after {@link #CANCEL_TIMEOUT}, because a join must finish without an operator. */
+    private void limitCancelWait(Duration waitDuration, Runnable onEnd) {
+        Member local = getMember(context.localProcess().getNodeId());
+        if (local.state() != NodeState.JOINING || waitDuration.compareTo(CANCEL_TIMEOUT) >= 0) {
+            replacedId = null;
+            onEnd.run();
+            return;
+        }
+        boolean counts = isAwaitingCancel()
+                && membership.getTokenMap().getTargetRanges(local.id()).containsAll(publishedRanges.getVotingRanges());
+        Duration nextDuration = counts ? waitDuration.plus(RETRY_INTERVAL) : waitDuration;
+        context.getLoop().schedule(RETRY_INTERVAL, () -> limitCancelWait(nextDuration, onEnd));
     }
 
     /** Reports a replacement whose predecessor has not begun to depart, since no move shows that wait. */
     Optional<Problem> findBlockedReplacement(String localName) {
+        if (isAwaitingCancel()) {
+            return Optional.of(new Problem(
+                    ProblemKind.MOVE_BLOCKED,
+                    localName,
+                    "%s was to replace %s, whose leave was cancelled"
+                            .formatted(localName, context.settings().replacedName()),
+                    "run `tessaline cancel --host %s`; otherwise it joins as a further node %d s after it has handed the ranges back"
+                            .formatted(context.settings().address(), CANCEL_TIMEOUT.toSeconds())));
+        }
         if (pendingPredecessorId == null || context.getTimeNanos() - startNanos < BLOCKED_THRESHOLD.toNanos()) {
             return Optional.empty();
         }
@@ -135,13 +186,18 @@ final class NodeReplacement {
 
     private boolean isAwaited(NodeId predecessorId) {
         Member predecessor = getMember(predecessorId);
-        return (predecessor.state().isStaying() || (predecessor.state() == NodeState.LEAVING && silentLeaver))
+        return startedJoining
+                && (predecessor.state().isStaying() || (predecessor.state() == NodeState.LEAVING && silentLeaver))
                 && mayReplace(getMember(context.localProcess().getNodeId()), predecessor);
     }
 
-    /** A successor inherits the precedence of the predecessor's sets, and a cancel of the predecessor's leave raises it. */
+    /**
+     * A successor inherits the precedence of the predecessor's sets, and a cancel of the predecessor's leave raises it. A successor
+     * can win the sets of a JOINING predecessor, and so finish its join before that one departs.
+     */
     private static boolean mayReplace(Member successor, Member predecessor) {
-        return successor.state() == NodeState.JOINING
+        return (successor.state() == NodeState.JOINING
+                        || (successor.state() == NodeState.NORMAL && predecessor.state() == NodeState.JOINING))
                 && successor.tokens().getPrecedence() >= predecessor.tokens().getPrecedence();
     }
 
