@@ -124,13 +124,31 @@ final class StatusReporter {
                 .flatMap(range -> Stream.ofNullable(findWait(range)))
                 .filter(wait -> wait.cause() == WaitCause.BOTH_WITNESSES && isBlocked(wait))
                 .findFirst()
-                .map(wait -> new Problem(
+                .map(wait -> describeUnconfirmedDisk(localName, wait.peer()));
+    }
+
+    private Problem describeUnconfirmedDisk(String localName, NodeId witnessId) {
+        String witnessName = context.events().getName(witnessId);
+        String cause = "%s has no proof that its disk is current, so it does not vote until ".formatted(localName);
+        String confirmation =
+                "if this disk was not restored or cloned, run `%s`".formatted(context.formatConfirmCommand());
+        return hasDeparted(witnessId)
+                ? new Problem(
                         ProblemKind.DISK_UNCONFIRMED,
                         localName,
-                        "%s has no proof that its disk is current, so it does not vote until %s answers"
-                                .formatted(localName, context.events().getName(wait.peer())),
-                        "restart that node, or if this disk was not restored or cloned, run `%s`"
-                                .formatted(context.formatConfirmCommand())));
+                        cause + "the rack of %1$s has a replica again; %1$s has departed".formatted(witnessName),
+                        confirmation
+                                + "; otherwise start that rack's DOWN nodes, and if none has the range, run `tessaline recover --accept-data-loss`")
+                : new Problem(
+                        ProblemKind.DISK_UNCONFIRMED,
+                        localName,
+                        cause + witnessName + " answers",
+                        "restart that node, or " + confirmation);
+    }
+
+    private boolean hasDeparted(NodeId id) {
+        Member member = context.clusterView().getMember(id);
+        return member != null && member.state().isDeparted();
     }
 
     private static RangeWork.@Nullable Wait findWait(LocalRange range) {
@@ -203,9 +221,13 @@ final class StatusReporter {
     }
 
     private WaitCause getCause(RangeWork.Wait wait) {
-        return wait.cause() == WaitCause.BOTH_WITNESSES && confirmation.isPending()
-                ? WaitCause.PROOF_LAPSE
-                : wait.cause();
+        if (wait.cause() != WaitCause.BOTH_WITNESSES) {
+            return wait.cause();
+        }
+        if (confirmation.isPending()) {
+            return WaitCause.PROOF_LAPSE;
+        }
+        return hasDeparted(wait.peer()) ? WaitCause.DEPARTED_WITNESS : WaitCause.BOTH_WITNESSES;
     }
 
     private boolean isBlocked(RangeWork.Wait wait) {

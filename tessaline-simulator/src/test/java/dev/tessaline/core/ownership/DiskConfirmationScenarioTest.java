@@ -4,15 +4,18 @@ import static dev.tessaline.core.ownership.OwnershipScenario.LONG_WAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.node.status.ConfirmationOutcome;
 import dev.tessaline.core.node.status.ProblemFinder;
 import dev.tessaline.core.ownership.settings.DiskTrust;
 import dev.tessaline.core.ownership.settings.OwnershipSettings;
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.disk.SimulatedDisk;
 import dev.tessaline.simulator.environment.NetworkRule;
+import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -69,6 +72,44 @@ class DiskConfirmationScenarioTest {
         assertThat(ProblemFinder.findProblems(scenario.cluster.getStatus("c1")))
                 .asString()
                 .doesNotContain("confirm-disk");
+    }
+
+    @Test
+    void problemsDoNotAdviseTheRestartOfARemovedWitness() {
+        OwnershipScenario scenario = new OwnershipScenario(3);
+        SimulatedNode spare = scenario.cluster.join("a2");
+        scenario.cluster.awaitSettled();
+        Map<String, Integer> valueIds = rebootBesideDeadReplica(scenario);
+        scenario.cluster.remove("c1", "a1");
+        scenario.cluster.runFor(LONG_WAIT);
+
+        assertThat(ProblemFinder.findProblems(scenario.cluster.getStatus("c1")))
+                .filteredOn(problem -> problem.kind() == ProblemKind.DISK_UNCONFIRMED)
+                .singleElement()
+                .asString()
+                .contains("a1 has departed", "tessaline confirm-disk b1", "recover --accept-data-loss")
+                .doesNotContain("until a1 answers", "restart that node");
+        assertThat(scenario.cluster.getStatus("c1").nodes()).asString().doesNotContain("restart the peer");
+
+        confirmDisk(scenario, "b1");
+        scenario.cluster.awaitSettled();
+        scenario.assertReadable(spare, valueIds);
+    }
+
+    @Test
+    void recoverEndsTheWaitOfAnUnprovedNodeForARemovedWitness() {
+        OwnershipScenario scenario = new OwnershipScenario(3);
+        scenario.cluster.join("a2");
+        scenario.cluster.awaitSettled();
+        Map<String, Integer> valueIds = rebootBesideDeadReplica(scenario);
+        scenario.cluster.remove("c1", "a1");
+        scenario.cluster.runFor(LONG_WAIT);
+
+        scenario.cluster.<RangeSet>runCommand(
+                "recover", callback -> scenario.ownerC.getAdmin().recoverUnavailableRanges(callback::onSuccess));
+        scenario.cluster.awaitSettled();
+
+        scenario.assertReadable(scenario.ownerC, valueIds);
     }
 
     @Test

@@ -10,6 +10,10 @@ public enum WaitCause {
             true,
             "the peer does not answer in its role, and this node has no proof that its own disk is current; restart"
                     + " the peer, or if this node's disk was not restored or cloned, run: %s"),
+    DEPARTED_WITNESS(
+            true,
+            "the peer has departed, no successor answers as the owner, and this node has no proof that its own disk is"
+                    + " current; if that disk was not restored or cloned, run: %s"),
     VOTING_WITNESS(true, "the peer has not caught up after its restart"),
     CLAIMANT(
             true,
