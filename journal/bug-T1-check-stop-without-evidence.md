@@ -21,11 +21,13 @@ Counting a member as out because one peer misses it would report an outage for o
 **Limits.** For `status`, a member probes at most 32 partners, which is all of them with replica groups, and a sample with independent tokens in a large cluster. A node that only coordinates a range needs two of its
 owners too (T20, found by a model tester of the fixes). `check-stop` probes those links from every member that keeps running, to every participant of the stopping ranges, in requests of 32 peers.
 At first it did so only in clusters of up to 32. The requests are spread over 5 ms per member, because peer TLS handshakes run on the control loop: a node then gets about 200 new connections per second.
-A hung disk of an idle member of an earlier release is not noticed, nor its cut link to a group that it only coordinates. That release has no probe, and refusing would stop every upgrade. `status` probes nothing in a cluster without any symptom.
+A hung disk of an idle member of an earlier release is not noticed, nor its cut link to a group that it only coordinates. That release has no probe, and its only requests that sync change records, purge bounds or descriptors.
+Refusing beside every old member would bring H48 back for upgraded nodes, and would not protect the upgrade loop, which asks each node while it still runs the old release. `status` probes nothing in a cluster without any symptom.
 
 **Cost.** While a replica is missing, each poll costs its partners one sync and a few pings. A poll that meets a fault takes 1.8 s longer.
 `check-stop` takes 5 ms longer per member, which is 2 s at 400, and other polls of that node wait for it. It costs every member one sync. Computed for 400 members, one node's check needs 1,200 links,
-and a whole rack's 106,000, whose connections close after two idle minutes. That size was not run on real processes.
+and a whole rack's 106,000, whose connections close after two idle minutes. In the simulator, a rack of 399 members used 106,134 links and was approved in 2.0 s; with one of them cut, it was refused in 3.6 s.
+That is about 530 sockets per node, fewer than its data connections to all peers. That size was not run on real processes, so the cost of its TLS handshakes is unknown. A late handshake can only cause a refusal.
 
 **Tests.** `AvailabilityTest`: the new conditions of `stopIsSafeExactlyIfEveryWriteThenSucceeds`, `replicaThatOnlyAnswersDatagramsCountsInNoQuorum`, `everyStepOfAnUpgradeIsSafe`,
 `cutLinkBetweenOldMembersMakesNoKeyUnavailable`, `oldMemberThatAProbeMissesProvesNoLink`, `stopIsUnsafeIfAnyCoordinatorWouldLoseItsQuorum`.

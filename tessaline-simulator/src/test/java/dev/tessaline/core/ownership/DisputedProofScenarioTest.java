@@ -128,6 +128,21 @@ class DisputedProofScenarioTest {
         scenario.assertReadable(nodeB, valueIds);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "The witness's boot clock has gained, as it has after a pause of this machine",
+            withExceptions = AssertionError.class)
+    void nodeServesWithOneWitnessThatMovedToAMachineWithALongerUptime() {
+        List.of(nodeA, nodeB, nodeC).forEach(SimulatedNode::crash);
+        nodeB.getHost().reboot();
+        nodeB.getHost().delayBootClock(Duration.ofDays(-1));
+        nodeA.start();
+        startAndConfirmDisk(nodeB);
+        scenario.cluster.runFor(DelayedConfirmation.DELAY.plus(LONG_WAIT));
+
+        scenario.assertReadable(nodeB, valueIds);
+    }
+
     /** The boot clock of the former machine stops while its disk runs elsewhere. {@code clockFault} gets the duration of that pause. */
     private void assertSnapshotServesNoOldValue(Consumer<Duration> clockFault) {
         scenario.writeKey(nodeA);

@@ -17,6 +17,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ownership.message.RangeRequest;
+import dev.tessaline.core.ownership.persistence.Stage;
 import dev.tessaline.core.ownership.settings.DiskTrust;
 import dev.tessaline.core.ownership.settings.OwnershipSettings;
 import dev.tessaline.core.ownership.status.OwnershipEvent;
@@ -29,6 +30,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One scenario for each rule of the takeover. */
 class TakeoverScenarioTest {
@@ -227,6 +229,32 @@ class TakeoverScenarioTest {
                 .isTrue();
         moving.ownerA.start();
         moving.healAndVerify();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only the target or a LEAVING receiver asks the witnesses for the range",
+            withExceptions = AssertionError.class)
+    void writesResumeAfterANormalReceiverIsWipedWhileItsSourceIsDown() {
+        OwnershipScenario moving = new OwnershipScenario(6);
+        SimulatedNode receiver = moving.getSuccessor(moving.ownerA);
+        moving.cluster.leave(moving.ownerA.getName());
+        moving.awaitStage(receiver, Stage.RECEIVING);
+        moving.network.drop(matchTransferRequests(receiver));
+        moving.cluster.runFor(Duration.ofSeconds(1));
+        // The source becomes the target again, and dies before a witness learns that it has aborted the handoff.
+        moving.network.drop(OwnershipScenario.matchRangeMessages(moving.ownerA));
+        moving.cancelMove(moving.ownerA);
+        moving.cluster.runFor(Duration.ofSeconds(1));
+        moving.ownerA.crash();
+        moving.network.heal();
+
+        receiver.restartWithDisk(SimulatedDisk::wipe);
+        moving.cluster.runFor(Duration.ofMinutes(1));
+
+        assertThat(moving.cluster.set("b1", KEY).isSuccessful())
+                .as("the write succeeds")
+                .isTrue();
     }
 
     /** Returns a key that {@code joiner} was receiving. */
