@@ -8,6 +8,7 @@
 the records, and it was in memory. After the restart, the merge of the survivor took the local copy for an outdated one.
 
 **Fix.** The salvaged ranges that the node does not own yet are stored in every batch that stores purge bounds. Earlier releases ignore the key, so it waits for no feature level.
+On real processes, two nodes of a mixed cluster wrote the key in a recovery and returned to 0.5.0. Every read was right then, after a purge on 0.5.0, after a second upgrade, and after a snapshot with the key was restored.
 
 **Rejected.** Keeping every copy that has an open claim needs no key, but brings deleted keys back from the node's own old disk.
 
