@@ -35,7 +35,8 @@ final class ImportCommand extends JsonLinesCommand {
 
     @Override
     void transferRecords(TransferSettings settings, TransferProgress progress) throws InterruptedException {
-        settings.addresses().forEach(address -> checkRelease(address, settings));
+        settings.addresses().forEach(address -> checkAvailableHost(address, settings));
+        settings.cluster().setAdditionalCheck(ImportCommand::checkRelease);
         try (InputStream input = file.equals(STANDARD_STREAM) ? System.in : Files.newInputStream(file)) {
             Importer.importRecords(settings, input, progress);
         } catch (IOException failure) {
@@ -47,16 +48,20 @@ final class ImportCommand extends JsonLinesCommand {
     }
 
     /** An upgraded node refuses an import during the upgrade, but an older one would backdate its writes. */
-    private static void checkRelease(NodeAddress address, TransferSettings settings) {
+    private static void checkRelease(NodeClient client) {
+        String info = new String((byte[]) Objects.requireNonNull(client.executeCommand("INFO", "server")), UTF_8);
+        if (OLD_RELEASE.matcher(info).find()) {
+            throw new CliException(
+                    "import needs release 0.6.0 or later on every node, and %s has an earlier one; finish the upgrade first"
+                            .formatted(client.getAddress()));
+        }
+    }
+
+    private static void checkAvailableHost(NodeAddress address, TransferSettings settings) {
         try (var client = new NodeClient(address, settings.clientSettings(), RELEASE_CHECK_TIMEOUT_MILLIS)) {
-            String info = new String((byte[]) Objects.requireNonNull(client.executeCommand("INFO", "server")), UTF_8);
-            if (OLD_RELEASE.matcher(info).find()) {
-                throw new CliException(
-                        "import needs release 0.6.0 or later on every node, and %s has an earlier one; finish the upgrade first"
-                                .formatted(address));
-            }
+            checkRelease(client);
         } catch (ClientException _) {
-            // The import fails over from such a host.
+            // Such a host is checked when the import connects to it.
         }
     }
 }

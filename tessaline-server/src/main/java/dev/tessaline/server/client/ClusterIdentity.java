@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +27,16 @@ public final class ClusterIdentity {
     /** The first node with a cluster id, and that id. It counts even if that node is cut off. */
     private Map.@Nullable Entry<NodeClient, String> firstClusterId;
 
+    private volatile Consumer<NodeClient> additionalCheck = _ -> {};
+
+    /** Makes every later {@link #checkNode} run {@code check} first, which throws to refuse the node. */
+    public void setAdditionalCheck(Consumer<NodeClient> check) {
+        additionalCheck = check;
+    }
+
     /** Throws a {@link ClientException} unless the node of {@code client} is a member of the same cluster as the earlier ones. It turns the redirects of the connection off. */
     public void checkNode(NodeClient client) {
+        additionalCheck.accept(client);
         Set<String> ids = fetchText(client, "CLUSTER", "NODES")
                 .lines()
                 .map(line -> line.split(" ", 2)[0])

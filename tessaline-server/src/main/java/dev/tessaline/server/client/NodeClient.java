@@ -50,7 +50,7 @@ public final class NodeClient implements AutoCloseable {
         this.settings = settings;
     }
 
-    NodeAddress getAddress() {
+    public NodeAddress getAddress() {
         return address;
     }
 

@@ -44,14 +44,16 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
     /** Creates a backup, which reuses the files of the latest one unless {@code full}. */
     public Manifest createBackup(BackupCluster cluster, Instant clusterTime, boolean full)
             throws IOException, InterruptedException {
+        // An id has whole seconds, and a restore must know which values had expired before the backup.
+        Instant startTime = clusterTime.plusNanos(999_999_999).truncatedTo(ChronoUnit.SECONDS);
+        Thread.sleep(Duration.between(clusterTime, startTime));
         var repository = new Repository(store);
         var unfinishedBackups = new UnfinishedBackups(store, cluster, progress);
         List<String> interruptedIds = unfinishedBackups.discardInterruptedBackups();
         Optional<String> ageLimit = full ? Optional.empty() : store.findAgeLimit();
         ageLimit.ifPresent(rule -> progress.reportWarning(rule
                 + " in this location, so this backup is a full one; replace the rule by `tessaline backup prune`"));
-        Manifest started = repository.startBackup(
-                cluster.getClusterId(), clusterTime.truncatedTo(ChronoUnit.SECONDS), full || ageLimit.isPresent());
+        Manifest started = repository.startBackup(cluster.getClusterId(), startTime, full || ageLimit.isPresent());
         // Tasks end at multiples of a power of two, so successive backups mostly have the same parts.
         int taskCount = MIN_TASKS_PER_NODE * cluster.refreshMembers().size();
         long tokenMask = -1L >>> (Integer.SIZE - Integer.numberOfLeadingZeros(taskCount));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tessaline.core.backup.KeyReplacer;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.server.admin.Json;
+import dev.tessaline.server.backup.format.Manifest;
 import dev.tessaline.server.backup.format.PartWriter;
 import dev.tessaline.server.backup.repository.Repository;
 import dev.tessaline.server.backup.store.DirectoryStore;
@@ -62,7 +63,22 @@ class BackupJobTest {
         assertBackupFails();
     }
 
+    @Test
+    void aBackupBeginsAtTheNextWholeSecondWhichItsIdStates() throws Exception {
+        onPartWritten = () -> {};
+        long startNanos = System.nanoTime();
+
+        assertThat(createBackup(Instant.ofEpochMilli(100_500)).id()).contains("-19700101T000141Z-");
+        assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(500_000_000);
+    }
+
     private void assertBackupFails() throws IOException {
+        assertThatThrownBy(() -> createBackup(Instant.EPOCH)).hasMessageContaining("a restore has run");
+        assertThat(new Repository(new DirectoryStore(directory)).listBackups().completeIds())
+                .isEmpty();
+    }
+
+    private Manifest createBackup(Instant clusterTime) throws IOException, InterruptedException {
         var store = new DirectoryStore(directory);
         var job = new BackupJob(() -> new StoreLocation(directory.toString(), null), store, new JobProgress(_ -> {}));
         try (var node = new FakeNode(command -> Json.encodeDocument(
@@ -70,11 +86,8 @@ class BackupJobTest {
                 var seed = new NodeClient(node.getAddress(), ClientSettings.DEFAULT)) {
             address = node.getAddress().toString();
             var cluster = new BackupCluster(seed, member -> new NodeClient(member, ClientSettings.DEFAULT));
-
-            assertThatThrownBy(() -> job.createBackup(cluster, Instant.EPOCH, false))
-                    .hasMessageContaining("a restore has run");
+            return job.createBackup(cluster, clusterTime, false);
         }
-        assertThat(new Repository(store).listBackups().completeIds()).isEmpty();
     }
 
     private Object answerRequest(BackupRequest request) {
