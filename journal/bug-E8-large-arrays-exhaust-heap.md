@@ -9,8 +9,8 @@ One run without the fix of K18 did not exit, but most of its clients had stopped
 
 **Fix.** The commit queue, and the client buffers for a parsed write of one key, count the whole pages. The same load then passed twice.
 
-**Left.** Unsent replies, `MSET` and requests that are still arriving count only their bytes. No exhaustion by those was seen.
+**Left.** Unsent replies, `MSET` and requests that are still arriving counted only their bytes, which was [E9](bug-E9-replies-exhaust-heap.md).
 
 **Cost.** A node that is behind on such values refuses them up to twice as early.
 
-**Test.** `ResourceBoundTest.fullCommitQueueTakesNoMoreHeapThanItsLimit` measures a real ZGC heap, and failed before the fix. The client buffers' part has no test.
+**Test.** `ResourceBoundTest.fullCommitQueueTakesNoMoreHeapThanItsLimit` measures a real ZGC heap, and failed before the fix.

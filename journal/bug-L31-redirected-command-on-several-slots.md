@@ -10,6 +10,6 @@ so such a command starts a redirect only at a node without slots.
 
 **Cost.** A client that sends nothing but such commands needs a periodic reload to find a new node.
 
-**What remains.** If two of its slots were redirected to different nodes, it can follow only one. No cluster client can order commands across nodes. [Each slot keeps its own target](bug-redirect-overwrites-target.md).
+**What remains.** If two of its slots were redirected to different nodes, it can follow only one. No cluster client can order commands across nodes. [Each slot keeps its own target](bug-L52-redirect-overwrites-target.md).
 
 **Tests.** `RedirectTest.runsNoLaterWriteOfAnotherSlotOfARedirectedCommand`, `commandOnSeveralSlotsFollowsARedirectedWriteOfAnyOfThem`, `commandOnSeveralSlotsStartsNoRedirectAtANodeWithSlots`.

@@ -19,6 +19,16 @@ public final class HeapPages {
                 : (int) (Math.ceilDiv(objectBytes, PAGE_BYTES) * PAGE_BYTES - lengthBytes);
     }
 
+    /** Returns {@code lengthBytes} plus its {@link #getPaddingBytes}. */
+    public static int getPaddedBytes(int lengthBytes) {
+        return lengthBytes + getPaddingBytes(lengthBytes);
+    }
+
+    /** Returns how much more heap an array of {@code newLengthBytes} takes than one of {@code oldLengthBytes}, or 0 if it is shorter. */
+    public static int getGrowthBytes(int oldLengthBytes, int newLengthBytes) {
+        return Math.max(0, getPaddedBytes(newLengthBytes) - getPaddedBytes(oldLengthBytes));
+    }
+
     /** Objects share a medium page if they take at most an eighth of it. That page is the largest power of two in 1/32 of the heap. */
     private static long computeMaxSharingBytes() {
         boolean usesZgc = ManagementFactory.getGarbageCollectorMXBeans().stream()

@@ -9,13 +9,13 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** Runs a part of a test in a JVM with its own heap limit and environment. */
-final class ChildJvm {
+public final class ChildJvm {
     private static final long TIMEOUT_SECONDS = 300;
 
     private ChildJvm() {}
 
     /** Asserts that the main method of {@code mainClass} returns. It receives {@code directory} and {@code argument}. */
-    static void runMain(
+    public static void runMain(
             Class<?> mainClass, String heapSize, Map<String, String> environment, Path directory, String argument)
             throws IOException, InterruptedException {
         Path output = directory.resolve("child-output");

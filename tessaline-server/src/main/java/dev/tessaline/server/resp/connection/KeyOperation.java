@@ -3,6 +3,7 @@ package dev.tessaline.server.resp.connection;
 import dev.tessaline.core.replication.KeyRequest;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.server.system.HeapPages;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link MultiKeyCommand} that the coordinator runs for one key. Pooled, and confined to one data loop. */
@@ -12,7 +13,7 @@ final class KeyOperation extends KeyRequest {
     int keyIndex;
     /** What the operation holds of the window. */
     int costBytes;
-    /** The memory that is reserved for the value of a read. */
+    /** The length of the largest value for which a read has reserved memory. */
     int readBytes;
 
     private MultiKeyCommand command;
@@ -26,6 +27,11 @@ final class KeyOperation extends KeyRequest {
         attemptId = newCommand.getAttemptId();
         startNanos = nowNanos;
         setDeadlineNanos(newDeadlineNanos);
+    }
+
+    /** Returns the memory that is reserved for a value of {@code readBytes}. */
+    int getReservedBytes() {
+        return HeapPages.getPaddedBytes(readBytes);
     }
 
     /** Returns the operation to the pool of {@code loop}. */
@@ -85,7 +91,7 @@ final class KeyOperation extends KeyRequest {
     private boolean finish(@Nullable RequestException failure) {
         admission.finishOperation(getKind() != Kind.GET, costBytes, startNanos, failure);
         if (isAbandoned()) {
-            admission.getAccount().release(readBytes);
+            admission.getAccount().release(getReservedBytes());
             recycle(admission.getLoop());
             return false;
         }

@@ -6,6 +6,7 @@ import dev.tessaline.server.resp.protocol.BufferBudget;
 import dev.tessaline.server.resp.protocol.BufferBudget.Priority;
 import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.protocol.ReplyWriter;
+import dev.tessaline.server.system.HeapPages;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,8 @@ final class MultiKeyRead extends MultiKeyCommand {
     private long resultBytes;
 
     private long runningBytes;
+    /** The part of {@code resultBytes} that does not count towards the limit of a reply; see {@link HeapPages}. */
+    private long paddingBytes;
     /** What an earlier attempt failed to reserve. */
     private long requiredBytes;
     /** The largest value that has exceeded its estimate. */
@@ -60,6 +63,7 @@ final class MultiKeyRead extends MultiKeyCommand {
         reservedBytes = 0;
         resultBytes = 0;
         runningBytes = 0;
+        paddingBytes = 0;
     }
 
     @Override
@@ -69,19 +73,18 @@ final class MultiKeyRead extends MultiKeyCommand {
             return Progress.AWAITING_OPERATION;
         }
         nextReadBytes = Math.max(sizes.getHighBytes(), knownValueBytes);
-        long roomBytes = request.getMaxReplyBytes() - resultBytes - runningBytes;
+        long roomBytes = getRemainingReplyBytes() - runningBytes;
         if (nextReadBytes > roomBytes) {
             if (getRunningCount() > 0) {
                 return Progress.AWAITING_OPERATION;
             }
             nextReadBytes = (int) Math.max(1, roomBytes);
         }
+        int paddedBytes = HeapPages.getPaddedBytes(nextReadBytes);
         if (reservedBytes == 0) {
-            return tryReserve(nextReadBytes, nextReadBytes, Priority.OLDEST)
-                    ? Progress.STARTED
-                    : Progress.AWAITING_ROOM;
+            return tryReserve(paddedBytes, nextReadBytes, Priority.OLDEST) ? Progress.STARTED : Progress.AWAITING_ROOM;
         }
-        if (tryReserve(nextReadBytes, nextReadBytes, Priority.RUNNING)) {
+        if (tryReserve(paddedBytes, nextReadBytes, Priority.RUNNING)) {
             return Progress.STARTED;
         }
         return getRunningCount() > 0 || tryAbortAttempt() ? Progress.AWAITING_OPERATION : Progress.AWAITING_ROOM;
@@ -94,15 +97,19 @@ final class MultiKeyRead extends MultiKeyCommand {
             return true;
         }
         long maxBytes = request.getMaxReplyBytes();
-        long expectedBytes = (long) getUnfinishedCount() * (valueBytes + ReadResults.OVERHEAD_BYTES);
+        long expectedBytes =
+                (long) getUnfinishedCount() * (HeapPages.getPaddedBytes(valueBytes) + ReadResults.OVERHEAD_BYTES);
         long estimatedBytes =
                 resultBytes + Math.min(expectedBytes, Math.max(maxBytes / MAX_ESTIMATE_DIVISOR, resultBytes));
-        long totalBytes = Math.max(neededBytes, Math.min(maxBytes, Math.max(requiredBytes, estimatedBytes)));
+        // Padding at most doubles a reply. That of the finished keys stands for that of as many more.
+        long maxPaddedBytes = maxBytes + Math.min(2 * paddingBytes, maxBytes);
+        long totalBytes = Math.max(Math.max(neededBytes, requiredBytes), Math.min(maxPaddedBytes, estimatedBytes));
         BufferBudget.Account account = getAdmission().getAccount();
         if (!account.tryReserve(totalBytes - reservedBytes, isOldest() ? priorityIfOldest : Priority.PIPELINED)) {
             if (reservedBytes > 0) {
                 // The doubling bounds the number of attempts.
-                requiredBytes = Math.max(totalBytes, Math.min(resultBytes + expectedBytes, 2 * reservedBytes));
+                long nextBytes = Math.min(resultBytes + expectedBytes, 2 * reservedBytes);
+                requiredBytes = Math.max(requiredBytes, Math.min(maxPaddedBytes, Math.max(totalBytes, nextBytes)));
             }
             return false;
         }
@@ -119,7 +126,7 @@ final class MultiKeyRead extends MultiKeyCommand {
     void prepareOperation(KeyOperation operation, int argumentIndex) {
         operation.prepareGet();
         operation.readBytes = nextReadBytes;
-        runningBytes += nextReadBytes;
+        runningBytes += operation.getReservedBytes();
     }
 
     @Override
@@ -129,7 +136,7 @@ final class MultiKeyRead extends MultiKeyCommand {
             request.getSession().valueSizes.recordValue(valueBytes);
         }
         checkReplySize(valueBytes);
-        int missingBytes = Math.max(0, valueBytes - operation.readBytes);
+        int missingBytes = HeapPages.getGrowthBytes(operation.readBytes, valueBytes);
         if (hasFailed()) {
             return false;
         }
@@ -142,7 +149,7 @@ final class MultiKeyRead extends MultiKeyCommand {
             return false;
         }
         operation.costBytes = costBytes;
-        operation.readBytes += missingBytes;
+        operation.readBytes = Math.max(operation.readBytes, valueBytes);
         runningBytes += missingBytes;
         return true;
     }
@@ -156,20 +163,23 @@ final class MultiKeyRead extends MultiKeyCommand {
     void handleResult(KeyOperation operation, boolean keyExisted) {
         int valueBytes = Math.max(0, operation.getRecord().getValueLength());
         request.getSession().valueSizes.recordValue(valueBytes);
-        runningBytes -= operation.readBytes;
+        runningBytes -= operation.getReservedBytes();
+        int valuePaddingBytes = results.getPaddingBytes(valueBytes);
         long sizeBytes = results.addResult(operation, getAdmission().getLoop());
+        checkReplySize(sizeBytes);
+        sizeBytes += valuePaddingBytes;
         // A read that shared the query of another one has had no chance to reserve memory for the value.
         if (resultBytes + runningBytes + sizeBytes > reservedBytes && !reserveUnexpectedResult(sizeBytes, valueBytes)) {
             return;
         }
         resultBytes += sizeBytes;
+        paddingBytes += valuePaddingBytes;
         finishOperation();
     }
 
     /** Returns false if the command has restarted instead. */
     private boolean reserveUnexpectedResult(long sizeBytes, int valueBytes) {
         knownValueBytes = Math.max(knownValueBytes, valueBytes);
-        checkReplySize(sizeBytes);
         if (!hasFailed() && tryReserve(sizeBytes, valueBytes, Priority.RUNNING)) {
             return true;
         }
@@ -182,15 +192,19 @@ final class MultiKeyRead extends MultiKeyCommand {
         return true;
     }
 
+    private long getRemainingReplyBytes() {
+        return request.getMaxReplyBytes() - (resultBytes - paddingBytes);
+    }
+
     private void checkReplySize(long additionalBytes) {
-        if (resultBytes + additionalBytes > request.getMaxReplyBytes()) {
+        if (additionalBytes > getRemainingReplyBytes()) {
             recordFailure(request.createReplySizeError());
         }
     }
 
     @Override
     void handleFailure(KeyOperation operation, RequestException cause) {
-        runningBytes -= operation.readBytes;
+        runningBytes -= operation.getReservedBytes();
         operation.recycle(getAdmission().getLoop());
         recordFailure(Reply.ofFailure(cause));
         finishOperation();

@@ -4,6 +4,7 @@ import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.resp.protocol.BufferBudget;
 import dev.tessaline.server.resp.protocol.Reply;
+import dev.tessaline.server.system.HeapPages;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,7 +72,7 @@ final class MultiKeyWrite extends MultiKeyCommand {
     }
 
     private void releaseOperation(KeyOperation operation) {
-        getAdmission().getAccount().release(operation.readBytes);
+        getAdmission().getAccount().release(operation.getReservedBytes());
         operation.recycle(getAdmission().getLoop());
         finishOperation();
     }
@@ -79,9 +80,9 @@ final class MultiKeyWrite extends MultiKeyCommand {
     /** A write needs the key's present value only to copy it to another replica. */
     @Override
     boolean tryGrowOperation(KeyOperation operation, int valueBytes) {
-        int missingBytes = Math.max(0, valueBytes - operation.readBytes);
+        int missingBytes = HeapPages.getGrowthBytes(operation.readBytes, valueBytes);
         boolean reserved = getAdmission().getAccount().tryReserve(missingBytes, BufferBudget.Priority.RUNNING);
-        operation.readBytes += reserved ? missingBytes : 0;
+        operation.readBytes = Math.max(operation.readBytes, reserved ? valueBytes : 0);
         return reserved;
     }
 

@@ -4,6 +4,7 @@ import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.protocol.ReplyEncoder;
 import dev.tessaline.server.resp.protocol.ReplyWriter;
+import dev.tessaline.server.system.HeapPages;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,12 @@ final class ReadResults {
         }
     }
 
-    /** Takes ownership of {@code operation}, and returns the heap that its result occupies. */
+    /** Returns the heap that a result with a value of {@code valueBytes} occupies beyond what {@link #addResult} returns. */
+    int getPaddingBytes(int valueBytes) {
+        return retainedCount > 0 || replies.length > 0 ? HeapPages.getPaddingBytes(valueBytes) : 0;
+    }
+
+    /** Takes ownership of {@code operation}, and returns the heap that its result occupies without padding. */
     long addResult(KeyOperation operation, DataLoop loop) {
         RecordBuffer record = operation.getRecord();
         if (retainedCount > 0) {

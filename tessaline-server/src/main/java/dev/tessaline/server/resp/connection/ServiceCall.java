@@ -7,6 +7,7 @@ import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.server.resp.protocol.BufferBudget.Priority;
 import dev.tessaline.server.resp.protocol.Reply;
+import dev.tessaline.server.system.HeapPages;
 import org.jspecify.annotations.Nullable;
 
 /** A data command that is one call of the coordinator other than {@link KeyValueService#submit}. Confined to its connection's loop. */
@@ -15,7 +16,7 @@ public abstract class ServiceCall<T> implements PendingCommand, ClientCall<T> {
     private final CommandAdmission admission;
     private boolean memoryReserved;
     private boolean finished;
-    /** The memory that is reserved for a large value, which the call has to copy to another replica. */
+    /** The length of a large value that the call has to copy to another replica, and for which it has reserved memory. */
     private int readBytes;
 
     private int costBytes;
@@ -122,9 +123,9 @@ public abstract class ServiceCall<T> implements PendingCommand, ClientCall<T> {
     }
 
     private boolean tryGrow(int valueBytes) {
-        int missingBytes = Math.max(0, valueBytes - readBytes);
+        int missingBytes = HeapPages.getGrowthBytes(readBytes, valueBytes);
         boolean reserved = admission.getAccount().tryReserve(missingBytes, Priority.RUNNING);
-        readBytes += reserved ? missingBytes : 0;
+        readBytes = Math.max(readBytes, reserved ? valueBytes : 0);
         return reserved;
     }
 
@@ -142,7 +143,7 @@ public abstract class ServiceCall<T> implements PendingCommand, ClientCall<T> {
         finished = true;
         admission.finishOperation(
                 request.getCommand().category() == Command.Category.WRITE, costBytes, startNanos, failure);
-        admission.getAccount().release(readBytes);
+        admission.getAccount().release(HeapPages.getPaddedBytes(readBytes));
         request.complete(reply);
     }
 }

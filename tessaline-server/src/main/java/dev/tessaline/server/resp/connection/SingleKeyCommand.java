@@ -33,9 +33,9 @@ public final class SingleKeyCommand extends KeyRequest implements UnansweredComm
     private long earliestSendNanos;
     private long startNanos;
     private int argumentCount;
-    /** The memory that is reserved for the command, and for the value that it reads. */
+    /** The memory that is reserved for the command. */
     private int commandBytes;
-
+    /** The length of the largest value for which a read has reserved memory. */
     private int readBytes;
     /** What the command holds of the window. It is positive while the coordinator has the request. */
     private int costBytes;
@@ -95,10 +95,7 @@ public final class SingleKeyCommand extends KeyRequest implements UnansweredComm
         argumentCount = request.getArgumentCount();
         knownValueBytes = 0;
         complete = false;
-        commandBytes = OVERHEAD_BYTES
-                + getRecord().getKeyLength()
-                + getValueLength()
-                + HeapPages.getPaddingBytes(getValueLength());
+        commandBytes = OVERHEAD_BYTES + getRecord().getKeyLength() + HeapPages.getPaddedBytes(getValueLength());
         connection.replaceLastRequest(this, commandBytes);
         connection.getAdmission().addCommand(this);
     }
@@ -356,7 +353,9 @@ public final class SingleKeyCommand extends KeyRequest implements UnansweredComm
             setReadBytes(valueBytes);
         } else if (connection
                 .getAccount()
-                .tryReserve(valueBytes - readBytes, oldest ? priorityIfOldest : Priority.PIPELINED)) {
+                .tryReserve(
+                        HeapPages.getGrowthBytes(readBytes, valueBytes),
+                        oldest ? priorityIfOldest : Priority.PIPELINED)) {
             readBytes = valueBytes;
         }
         return readBytes == valueBytes;
@@ -368,7 +367,7 @@ public final class SingleKeyCommand extends KeyRequest implements UnansweredComm
     }
 
     private void setReadBytes(int byteCount) {
-        connection.getAccount().resize(readBytes, byteCount);
+        connection.getAccount().resize(HeapPages.getPaddedBytes(readBytes), HeapPages.getPaddedBytes(byteCount));
         readBytes = byteCount;
     }
 }

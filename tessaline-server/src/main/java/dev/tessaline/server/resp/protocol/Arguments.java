@@ -1,6 +1,7 @@
 package dev.tessaline.server.resp.protocol;
 
 import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.server.system.HeapPages;
 import io.netty.buffer.ByteBuf;
 import java.util.AbstractList;
 import java.util.Arrays;
@@ -163,7 +164,7 @@ public final class Arguments {
             separateArrays = Arrays.copyOf(separateArrays, offsets.length);
         }
         separateArrays[count] = new byte[length];
-        separateBytes += length;
+        separateBytes += HeapPages.getPaddedBytes(length);
     }
 
     private byte @Nullable [] findSeparateArray(int index) {

@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * arguments could keep each of them from ever fitting. So once the waiters hold nearly all that is drawn, the first one with large
  * arguments may exceed the budget: it then runs alone, and frees them.
  *
- * <p>What slow readers hold does not count against the other connections, up to the size of the budget. So all connections together
- * hold at most about twice the budget.
+ * <p>What slow readers hold does not count against the other connections, up to the size of the budget. With the padding of its
+ * arrays, one command can take twice the budget, and then leaves slow readers no part. So all connections together hold at most about
+ * twice the budget.
  */
 public final class BufferBudget {
     private static final int MIN_UNIT_BYTES = 4 << 10;
@@ -115,7 +116,8 @@ public final class BufferBudget {
     private void notifyFirstWaiter() {
         Account waiter = firstWaiter;
         if (waiter != null
-                && totalDrawnBytes.get() - getExemptBytes() + waiter.missingBytes <= maxBytes + maxBytes / 8) {
+                && totalDrawnBytes.get() - getExemptBytes() + Math.min(waiter.missingBytes, maxBytes)
+                        <= maxBytes + maxBytes / 8) {
             waiter.onRoom.run();
         }
         Account deadlocked = findDeadlockedWaiter();
@@ -157,7 +159,7 @@ public final class BufferBudget {
             return usedBytes;
         }
 
-        /** Returns the most that this account can reserve, which needs all others to be nearly empty. */
+        /** Returns the size of the largest command or reply without padding. Reserving it needs all others to be nearly empty. */
         public long getMaxBytes() {
             return maxBytes;
         }
@@ -289,7 +291,7 @@ public final class BufferBudget {
             long maxOtherBytes = priority == Priority.PIPELINED
                     ? maxBytes - ownBytes - Math.min(PIPELINED_HEADROOM_FACTOR * ownBytes, 3 * maxBytes / 8)
                     : Math.max(maxBytes / 8, maxBytes - ownBytes - Math.min(ownBytes, maxBytes / 8));
-            maxOtherBytes += slowReader ? 0 : getExemptBytes();
+            maxOtherBytes += slowReader ? 0 : Math.clamp(2 * maxBytes - ownBytes, 0, getExemptBytes());
             for (long total = totalDrawnBytes.get();
                     total - drawnBytes <= maxOtherBytes;
                     total = totalDrawnBytes.get()) {

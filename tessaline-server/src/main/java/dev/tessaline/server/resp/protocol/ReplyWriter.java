@@ -1,12 +1,14 @@
 package dev.tessaline.server.resp.protocol;
 
 import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.server.system.HeapPages;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.nio.AbstractNioChannel;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Objects;
 import java.util.Queue;
@@ -27,6 +29,11 @@ public final class ReplyWriter {
     private static final long MIN_BYTES_PER_RATE_CHECK = 2 << 20;
 
     private static final long RATE_CHECK_INTERVAL_MILLIS = 250;
+
+    /** An array of this size has no padding in any heap. */
+    private static final int SPLIT_ENTRY_BYTES = 128 << 10;
+
+    private static final long MAX_SPLIT_BYTES_PER_RATE_CHECK = 16 << 20;
 
     private final Channel channel;
     private final BufferBudget.Account account;
@@ -157,13 +164,43 @@ public final class ReplyWriter {
         long startBytes = writtenBytes;
         Runnable check = () -> {
             rateCheckScheduled = false;
-            account.setSlowReader(
-                    hasBacklog() && !channel.isWritable() && writtenBytes - startBytes < MIN_BYTES_PER_RATE_CHECK);
+            boolean slow =
+                    hasBacklog() && !channel.isWritable() && writtenBytes - startBytes < MIN_BYTES_PER_RATE_CHECK;
+            account.setSlowReader(slow);
+            if (slow && backlog.stream().skip(1).anyMatch(ReplyWriter::hasPadding)) {
+                splitPaddedEntries();
+            }
             if (hasBacklog()) {
                 scheduleRateCheck();
             }
         };
         var _ = channel.eventLoop().schedule(check, RATE_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /**
+     * Replaces padded arrays by smaller copies, except the first entry, which {@code backlogOffset} refers to. With its padding, the
+     * reply of one slow reader could exceed what the budget exempts.
+     */
+    private void splitPaddedEntries() {
+        long splitBytes = 0;
+        backlog.add(backlog.remove());
+        for (int remainingCount = backlog.size() - 1; remainingCount > 0; remainingCount--) {
+            byte[] entry = backlog.remove();
+            if (!hasPadding(entry) || splitBytes >= MAX_SPLIT_BYTES_PER_RATE_CHECK) {
+                backlog.add(entry);
+                continue;
+            }
+            for (int offset = 0; offset < entry.length; offset += SPLIT_ENTRY_BYTES) {
+                addToBacklog(Arrays.copyOfRange(entry, offset, Math.min(entry.length, offset + SPLIT_ENTRY_BYTES)));
+            }
+            backlogBytes -= entry.length;
+            splitBytes += entry.length;
+            account.release(getEntryBytes(entry));
+        }
+    }
+
+    private static boolean hasPadding(byte[] entry) {
+        return HeapPages.getPaddingBytes(entry.length) > 0;
     }
 
     public void discardBacklog() {
@@ -243,9 +280,13 @@ public final class ReplyWriter {
     }
 
     private void addToBacklog(byte[] bytes) {
-        account.reserve(bytes.length + BACKLOG_ENTRY_OVERHEAD_BYTES);
+        account.reserve(getEntryBytes(bytes));
         backlog.add(bytes);
         backlogBytes += bytes.length;
+    }
+
+    private static long getEntryBytes(byte[] entry) {
+        return HeapPages.getPaddedBytes(entry.length) + BACKLOG_ENTRY_OVERHEAD_BYTES;
     }
 
     private ByteBuf takeBacklogChunk() {
@@ -259,7 +300,7 @@ public final class ReplyWriter {
             chunk.writeBytes(first, backlogOffset, byteCount);
             backlogOffset += byteCount;
             if (backlogOffset == first.length) {
-                account.release(backlog.remove().length + BACKLOG_ENTRY_OVERHEAD_BYTES);
+                account.release(getEntryBytes(backlog.remove()));
                 backlogOffset = 0;
             }
         }

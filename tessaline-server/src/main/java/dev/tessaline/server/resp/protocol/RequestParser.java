@@ -2,6 +2,7 @@ package dev.tessaline.server.resp.protocol;
 
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.resp.protocol.BufferBudget.Priority;
+import dev.tessaline.server.system.HeapPages;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.List;
@@ -61,6 +62,9 @@ public final class RequestParser {
     private int listedKeyCount = -1;
 
     private long sizeBytes;
+    /** The heap that the arguments take beyond {@code sizeBytes}. It is reserved, but does not count towards the limit of a command. */
+    private long paddingBytes;
+
     private long reservedBytes;
 
     public RequestParser(BufferBudget.Account account) {
@@ -80,7 +84,7 @@ public final class RequestParser {
 
     /** Returns whether parsing is paused before an argument, until {@link #tryResume} finds memory for it. */
     public boolean isAwaitingMemory() {
-        return sizeBytes > reservedBytes + MAX_UNRESERVED_BYTES;
+        return sizeBytes + paddingBytes > reservedBytes + MAX_UNRESERVED_BYTES;
     }
 
     /**
@@ -91,7 +95,9 @@ public final class RequestParser {
      */
     public boolean tryResume(boolean oldest) {
         long argumentBytes = (long) awaitedLength + Arguments.OVERHEAD_BYTES;
-        long byteCount = sizeBytes - reservedBytes + estimateLaterBytes(argumentBytes);
+        long laterBytes = estimateLaterBytes(argumentBytes);
+        long laterPaddingBytes = laterBytes * paddingBytes / sizeBytes;
+        long byteCount = sizeBytes + paddingBytes - reservedBytes + laterBytes + laterPaddingBytes;
         boolean holdsMemory = sizeBytes - argumentBytes > MAX_WAITING_REQUEST_BYTES;
         Priority priority = !oldest ? Priority.PIPELINED : holdsMemory ? Priority.RUNNING : Priority.OLDEST;
         if (account.tryReserve(byteCount, priority)) {
@@ -263,6 +269,7 @@ public final class RequestParser {
         sizeBytes += length + Arguments.OVERHEAD_BYTES;
         if (sizeBytes > MAX_UNRESERVED_BYTES) {
             checkRequestSize(length);
+            paddingBytes += HeapPages.getPaddingBytes(awaitedLength);
         }
     }
 
@@ -312,6 +319,7 @@ public final class RequestParser {
     private void releaseRequest() {
         awaitedLength = NO_ARGUMENT;
         sizeBytes = 0;
+        paddingBytes = 0;
         account.releaseLazily(reservedBytes);
         reservedBytes = 0;
     }

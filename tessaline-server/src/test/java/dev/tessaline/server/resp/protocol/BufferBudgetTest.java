@@ -111,6 +111,19 @@ class BufferBudgetTest {
     }
 
     @Test
+    void paddedCommandDoesNotExceedTwiceTheBudgetBesideASlowReader() {
+        Account reader = openSlowReader(MAX_BYTES);
+        AtomicInteger notificationCount = new AtomicInteger();
+        Account waiter = budget.openAccount(notificationCount::incrementAndGet);
+        assertThat(waiter.tryReserve(MAX_BYTES * 3 / 2, Priority.OLDEST)).isFalse();
+
+        reader.release(MAX_BYTES / 2);
+
+        assertThat(notificationCount).hasValue(1);
+        assertThat(waiter.tryReserve(MAX_BYTES * 3 / 2, Priority.OLDEST)).isTrue();
+    }
+
+    @Test
     void onlyMuchSmallerCommandsOvertakeAWaiter() {
         Account holder = budget.openAccount();
         assertThat(holder.tryReserve(40 << 20, Priority.OLDEST)).isTrue();

@@ -1,4 +1,4 @@
-# A command on several slots replaced another slot's redirect target
+# L52: a command on several slots replaced another slot's redirect target
 
 **Found by** a model tester of the request fixes, by reading, and confirmed by a test with one node. The fix of [L31](bug-L31-redirected-command-on-several-slots.md) had caused it, and no release has it.
 
