@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConnectionLimitsTest {
     private static final int MAX_CONNECTION_COUNT = 4;
@@ -84,6 +85,93 @@ class ConnectionLimitsTest {
         assertThat(client.runInline(command + "\r\nSET large new\r\nGET large"))
                 .isEqualTo(expectedFormat.formatted(LARGE_VALUE));
         assertThat(client.readReply() + client.readReply()).isEqualTo("+OKnew");
+    }
+
+    /** A read that could not start again would be refused, since its deadline passes while the buffers are full. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"GET large|%s|SET other new|1", "MGET small large|*[old, %s]|MSET other new third new|2"})
+    void readWithoutRoomStartsAgainDespiteALaterWriteOfAnotherKey(
+            String read, String expectedFormat, String write, int keyCount) throws Exception {
+        server.service.enforcesReadLimit = true;
+        server.stopClock();
+        fillBuffers();
+        client.send(read + "\r\n" + write + "\r\nGET other\r\n");
+        server.service.awaitRequests(4 + 2 * keyCount);
+        server.advanceClock(Duration.ofSeconds(2));
+        Thread.sleep(100);
+
+        server.service.releaseBlocked();
+
+        assertThat(client.readReply().equals(expectedFormat.formatted(LARGE_VALUE)))
+                .isTrue();
+        assertThat(client.readReply() + client.readReply()).isEqualTo("+OKnew");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"SET small new", "MSET other new small new", "DEL other small", "RESTOREREPORT absent 1 new"})
+    void readWithoutRoomStartsNoLaterReadAgainThatAWriteFollows(String write) throws Exception {
+        fillBuffers();
+
+        client.send("GET large\r\nMGET small absent\r\n" + write + "\r\n");
+
+        assertThat(client.readReply().length()).isEqualTo(LARGE_VALUE.length());
+        assertThat(client.readReply()).isEqualTo("*[old, $-1]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SET large new", "MSET other new large new"})
+    void firstReadStartsAgainAheadOfAWriteOfItsKeyWhileCommandsWaitForRoom(String write) throws Exception {
+        server.service.enforcesReadLimit = true;
+        server.stopClock();
+        fillBuffers();
+        server.connect().send("GET large\r\n");
+        server.service.awaitRequests(4);
+        // The loop runs the first client's result and its new reservation within these round trips.
+        for (int count = 0; count < 20; count++) {
+            assertThat(client.runInline("PING")).isEqualTo("+PONG");
+        }
+        client.send("GET large\r\n" + write + "\r\nGET large\r\n");
+        server.service.awaitRequests(5);
+        server.advanceClock(Duration.ofSeconds(2));
+        Thread.sleep(100);
+
+        server.service.releaseBlocked();
+
+        assertThat(client.readReply().length()).isEqualTo(LARGE_VALUE.length());
+        assertThat(client.readReply() + client.readReply()).isEqualTo("+OKnew");
+    }
+
+    /** The MSET has more keys than the window admits, so it is still pending when the read is queued ahead of it. */
+    @Test
+    void writeThatFailsBehindARestartedReadLeavesTheQueue() throws Exception {
+        client.send(encodeCommand("SET", "blocked", LARGE_VALUE));
+        server.service.awaitRequests(3);
+        server.service.releaseBlocked();
+        assertThat(client.readReply()).isEqualTo("+OK");
+        client.send("GET blocked\r\nMSET" + " querying 1".repeat(2000) + "\r\nPING\r\n");
+        server.service.awaitRequests(5);
+        Client filler = server.connect();
+        filler.send("*3\r\n$4\r\nECHO\r\n$1300000\r\n" + "x".repeat(1_300_000));
+        String fillerUsage = "(?s).*tot-mem=1\\d{6} .*";
+        Client observer = server.connect();
+        for (int attempt = 0; !observer.runInline("CLIENT LIST").matches(fillerUsage); attempt++) {
+            assertThat(attempt).isLessThan(3000);
+            Thread.sleep(10);
+        }
+
+        int requestCount = server.service.releaseBlockedAndGetRequestCount();
+        server.service.failQueries();
+        filler.socket.close();
+        server.service.awaitRequests(requestCount + 1);
+        server.service.releaseBlocked();
+
+        assertThat(requestCount).isLessThan(2000);
+        assertThat(client.readReply().length()).isEqualTo(LARGE_VALUE.length());
+        assertThat(client.readReply()).startsWith("-NOQUORUM ");
+        assertThat(client.readReply()).isEqualTo("+PONG");
     }
 
     @ParameterizedTest
@@ -247,6 +335,39 @@ class ConnectionLimitsTest {
 
             assertThat(other.hasReply()).isTrue();
             assertThat(other.readReply().length()).isEqualTo(value.length());
+        }
+    }
+
+    /** Each reply nearly fills the buffers, and each reader frees less than one value within the steps. */
+    @Test
+    @Tag("slow")
+    @ExpectedToFail(
+            value = "slow readers that together exceed the client buffers delay the large commands of other clients",
+            withExceptions = AssertionError.class)
+    void twoUnreadRepliesLeaveRoomForALargeValue() throws Exception {
+        try (TestServer node = new TestServer(TestServer.createSettings(MAX_CONNECTION_COUNT, 32 << 20))) {
+            node.startServing(new TestClusterView(3));
+            Client other = node.connect();
+            String value = "x".repeat(7_800_000);
+            other.send(encodeCommand("SET", "large", value));
+            other.readReply();
+            List<InputStream> inputs = new ArrayList<>();
+            for (int count = 0; count < 2; count++) {
+                Client reader = node.connect();
+                reader.send("MGET large large large large\r\n");
+                inputs.add(reader.socket.getInputStream());
+                inputs.getLast().skipNBytes(1);
+            }
+            other.send("GET large\r\n");
+
+            for (int step = 0; step < 25 && !other.hasReply(); step++) {
+                for (InputStream input : inputs) {
+                    input.skipNBytes(16 << 10);
+                }
+                Thread.sleep(100);
+            }
+
+            assertThat(other.hasReply() ? other.readReply().length() : 0).isEqualTo(value.length());
         }
     }
 

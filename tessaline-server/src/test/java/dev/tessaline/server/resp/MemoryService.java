@@ -122,6 +122,15 @@ final class MemoryService implements KeyValueService {
         }
     }
 
+    /** Fails the writes whose keys start with {@code querying}, after the results that are already released. */
+    void failQueries() {
+        loop.execute(() -> {
+            List<KeyRequest> writes = List.copyOf(queryingWrites);
+            queryingWrites.clear();
+            writes.forEach(write -> write.onFailure(new RequestException(RequestException.Kind.NOQUORUM)));
+        });
+    }
+
     @Override
     public Duration getMaxEventTimeLead() {
         return Duration.ofSeconds(7);

@@ -10,8 +10,10 @@ import dev.tessaline.server.resp.protocol.ReplyWriter;
 import dev.tessaline.server.resp.session.ClientSession;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,9 @@ public final class ClientConnection {
 
     private static final int PREFETCH_REPLY_COUNT = 32;
 
+    /** Bounds the heap that one check for a restart takes. */
+    private static final int MAX_COMPARED_WRITE_COUNT = 64 << 10;
+
     private final ServerState server;
     private final Consumer<Request> executor;
     private final ClientSocket socket;
@@ -51,8 +56,10 @@ public final class ClientConnection {
     private ArrayDeque<UnansweredCommand> requests = new ArrayDeque<>();
     private @Nullable Request blockingRequest;
     private long requestCount;
-    /** The requests from this sequence number on include no write and no scan. */
+    /** No read before this sequence number may start again: a scan follows it, or it or a later read precedes a write of its key. */
     private long firstRestartableNumber;
+
+    private long lastReadNumber = -1;
 
     private boolean ranSinceTrim;
     private long nowNanos;
@@ -130,7 +137,7 @@ public final class ClientConnection {
 
     /** Starts the read {@code first} and all later ones again, unless that would reorder them with another command. */
     boolean tryRestartReads(UnansweredCommand first) {
-        if (first.getSequenceNumber() < firstRestartableNumber) {
+        if (first.getSequenceNumber() < firstRestartableNumber || hasReadBeforeWriteOfItsKey(first)) {
             return false;
         }
         admission.prependReads(requests.stream()
@@ -138,6 +145,29 @@ public final class ClientConnection {
                 .flatMap(request -> Stream.ofNullable(request.restartRead()))
                 .toList());
         return true;
+    }
+
+    /** Checks the commands from {@code first} on. It records a match in {@code firstRestartableNumber}, since such a read keeps asking. */
+    private boolean hasReadBeforeWriteOfItsKey(UnansweredCommand first) {
+        Set<Long> writtenTokens = new HashSet<>();
+        for (UnansweredCommand request : requests.reversed()) {
+            if (request.getSequenceNumber() < first.getSequenceNumber()) {
+                break;
+            }
+            if (admission.hasHeldWrite() && request.equals(requests.peekLast())) {
+                continue;
+            }
+            boolean conflicts = request.isWrite()
+                    ? request.streamTokens()
+                            .anyMatch(token ->
+                                    writtenTokens.add(token) && writtenTokens.size() > MAX_COMPARED_WRITE_COUNT)
+                    : !writtenTokens.isEmpty() && request.streamTokens().anyMatch(writtenTokens::contains);
+            if (conflicts) {
+                firstRestartableNumber = request.getSequenceNumber() + 1;
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Holds back later commands until {@code request} is answered. */
@@ -288,9 +318,20 @@ public final class ClientConnection {
         executor.accept(request);
         if (!request.isDataCommand()) {
             stepsUntilClockRead = 0;
-        } else if (!request.getCommand().isKeyRead()) {
+        } else if (request.getCommand().keys().step() == 0) {
             firstRestartableNumber = requestCount;
+        } else if (!request.isWrite()) {
+            lastReadNumber = requestCount - 1;
+        } else if (mayNeedReadRestart()) {
+            admission.holdLastWrite();
         }
+    }
+
+    /** Returns whether an unanswered read has a poor estimate of its value's size, and would find no room for a large one. */
+    private boolean mayNeedReadRestart() {
+        return server.getBudget().hasWaiter()
+                && session.valueSizes.hasFewValues()
+                && requests.element().getSequenceNumber() <= lastReadNumber;
     }
 
     private boolean canDispatch() {

@@ -97,10 +97,6 @@ public record Command(String name, int arity, Category category, KeyLayout keys,
         }
     }
 
-    boolean isKeyRead() {
-        return category == Category.READ && keys.step() > 0;
-    }
-
     public boolean acceptsArgumentCount(int argumentCount) {
         return arity < 0 ? argumentCount >= -arity : argumentCount == arity;
     }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The size of a value is known only once it is read. Reads that waited for more memory while they held some could deadlock, so one that
  * finds no room releases everything and starts again with what it has learned, together with the later reads of its connection. That
- * would reorder it with a later write, so in that case it waits within its deadline instead.
+ * would reorder one of them with a later write of its key, so in that case it waits within its deadline instead.
  *
  * <p>An operation gets its deadline when it starts. Waiting behind operations that are served does not count. Waiting while its
  * replicas form no quorum does, here or in the socket, so a pipeline fails within one timeout of its arrival instead of one per command.
@@ -42,6 +42,9 @@ public final class CommandAdmission {
     private final Runnable onProgress;
     private final long timeoutNanos;
     private ArrayDeque<PendingCommand> commands = new ArrayDeque<>(1);
+    /** The last pending command, if it starts only after the earlier operations have finished. */
+    private @Nullable PendingCommand heldWrite;
+
     private int runningCount;
     private boolean closed;
     private boolean hadFailure;
@@ -111,11 +114,22 @@ public final class CommandAdmission {
         commands.addLast(command);
     }
 
-    /** Removes {@code command} if it is the one that starts next. */
+    /** Keeps the write that was added last from starting while operations run, so that the reads among them can start again. */
+    void holdLastWrite() {
+        heldWrite = commands.peekLast();
+    }
+
+    boolean hasHeldWrite() {
+        return heldWrite != null;
+    }
+
+    /** Removes {@code command} if it is pending. A write that has begun can fail while restarted reads are queued ahead of it. */
     void removeCommand(PendingCommand command) {
         if (command.equals(commands.peekFirst())) {
             commands.removeFirst();
             cancelWait();
+        } else if (command.equals(commands.peekLast())) {
+            commands.removeLast();
         }
     }
 
@@ -136,6 +150,7 @@ public final class CommandAdmission {
     void close() {
         closed = true;
         commands.clear();
+        heldWrite = null;
         cancelWait();
         closeAccountIfIdle();
     }
@@ -151,6 +166,12 @@ public final class CommandAdmission {
         PendingCommand command = commands.peekFirst();
         if (command == null) {
             return false;
+        }
+        if (command.equals(heldWrite)) {
+            if (runningCount > 0) {
+                return false;
+            }
+            heldWrite = null;
         }
         if (command.canUndoLaterWrite() && socket.mayBeLate(command.getEarliestSendNanos(), nowNanos)) {
             if (socket.getProbe().mayHaveClosed(nowNanos)) {

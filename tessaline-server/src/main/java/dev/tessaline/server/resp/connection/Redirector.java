@@ -206,9 +206,7 @@ public final class Redirector {
     }
 
     private static IntStream streamSlots(Request request) {
-        Command.KeyLayout layout = request.getCommand().keys();
-        return IntStream.range(0, layout.countKeys(request.getArgumentCount()))
-                .map(index -> KeyTokens.computeSlot(request.getBytes(layout.getArgumentIndex(index))));
+        return request.streamTokens().mapToInt(KeyTokens::getSlot);
     }
 
     /** A command that has come back is the oldest one of its slot, so the slot starts afresh with it, and no loop forms. */

@@ -2,6 +2,7 @@ package dev.tessaline.server.resp.connection;
 
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.ReservationKeys;
+import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.server.resp.protocol.Arguments;
@@ -18,6 +19,8 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -191,6 +194,21 @@ public final class Request implements UnansweredCommand {
     /** See {@link MultiKeyWrite#writeKeys}. */
     public void writeKeys(boolean deletesKeys) {
         keyWrite.writeKeys(deletesKeys);
+    }
+
+    @Override
+    public LongStream streamTokens() {
+        if (!isDataCommand() || getCommand().keys().step() == 0) {
+            return LongStream.empty();
+        }
+        Command.KeyLayout layout = getCommand().keys();
+        return IntStream.range(0, layout.countKeys(getArgumentCount()))
+                .mapToLong(index -> KeyTokens.computeToken(getBytes(layout.getArgumentIndex(index))));
+    }
+
+    @Override
+    public boolean isWrite() {
+        return isDataCommand() && getCommand().category() == Command.Category.WRITE;
     }
 
     @Override

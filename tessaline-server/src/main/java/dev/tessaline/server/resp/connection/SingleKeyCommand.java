@@ -14,6 +14,7 @@ import dev.tessaline.server.resp.protocol.ReplyEncoder;
 import dev.tessaline.server.resp.protocol.ReplyWriter;
 import dev.tessaline.server.system.HeapPages;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -258,6 +259,16 @@ public final class SingleKeyCommand extends KeyRequest implements UnansweredComm
         releaseValue();
         connection.getAdmission().getLoop().commandPool().release(this);
         connection = null;
+    }
+
+    @Override
+    public LongStream streamTokens() {
+        return LongStream.of(getRecord().getToken());
+    }
+
+    @Override
+    public boolean isWrite() {
+        return !isRead();
     }
 
     /** A running read starts again only after its outcome has arrived. */

@@ -1,6 +1,7 @@
 package dev.tessaline.server.resp.connection;
 
 import dev.tessaline.server.resp.protocol.ReplyWriter;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A command from its arrival until its connection has written its reply. */
@@ -19,6 +20,11 @@ sealed interface UnansweredCommand permits Request, SingleKeyCommand {
 
     /** Records the latency, releases the memory and returns to the pool, once the reply is written. */
     void recycle(SlowLogRecorder slowLog, long nowNanos);
+
+    /** Returns the tokens of the keys of a read or write, and none for any other command. */
+    LongStream streamTokens();
+
+    boolean isWrite();
 
     /** Discards the outcome of a read of keys, and returns the read for another admission. Returns null for any other command. */
     @Nullable

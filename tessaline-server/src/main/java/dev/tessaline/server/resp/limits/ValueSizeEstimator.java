@@ -33,6 +33,11 @@ public final class ValueSizeEstimator {
         return INITIAL_READ_COUNT + valueCount;
     }
 
+    /** Returns whether the estimate rests on too few values to be reliable. */
+    public boolean hasFewValues() {
+        return valueCount < INITIAL_READ_COUNT;
+    }
+
     public void recordValue(int valueBytes) {
         valueCount++;
         meanBytes += (valueBytes - meanBytes) >> FAST_DECAY_SHIFT;

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The more a connection holds, the more of the budget it must leave free (Choudhury and Hahne, "Dynamic queue length
  * thresholds for shared-memory packet switches"). So heavy clients converge on equal shares and never exclude a light one.
- * Connections whose oldest command does not fit wait in arrival order, and only much smaller demands overtake them. Their
+ * Connections whose oldest command does not fit wait in arrival order, and only much smaller demands overtake them. Once the
+ * first waiter lacks only what those hold, they wait too, unless they are small. The waiters'
  * arguments could keep each of them from ever fitting. So once the waiters hold nearly all that is drawn, the first one with large
  * arguments may exceed the budget: it then runs alone, and frees them.
  *
@@ -45,6 +46,9 @@ public final class BufferBudget {
     /** The part of {@code totalDrawnBytes} that the accounts of slow readers hold. */
     private final AtomicLong slowReaderBytes = new AtomicLong();
 
+    /** The part of {@code totalDrawnBytes} that is held by accounts that have overtaken a waiter, and neither wait nor read slowly. */
+    private final AtomicLong overtakerBytes = new AtomicLong();
+
     private final AtomicLong readAheadBytes = new AtomicLong();
     private final AtomicLong queueAdvanceCount = new AtomicLong();
     private final SequencedSet<Account> waiters = new LinkedHashSet<>();
@@ -60,6 +64,10 @@ public final class BufferBudget {
 
     public boolean isOverHalfFull() {
         return totalDrawnBytes.get() > maxBytes / 2;
+    }
+
+    public boolean hasWaiter() {
+        return firstWaiter != null;
     }
 
     public boolean isOverQuarterFull() {
@@ -148,6 +156,12 @@ public final class BufferBudget {
         /** Positive while the account is in the wait queue. */
         private volatile long missingBytes;
 
+        /** While the account is in the wait queue, the most that the others may hold for it to leave. */
+        private volatile long awaitedOtherBytes;
+
+        /** Whether {@code overtakerBytes} includes this account. That ends when it holds nothing. */
+        private boolean overtaker;
+
         private boolean closed;
         private boolean slowReader;
 
@@ -178,6 +192,8 @@ public final class BufferBudget {
             if (deficitBytes > 0 && !tryDraw(Math.max(deficitBytes, unitBytes), priority)) {
                 if (priority == Priority.OLDEST && !closed) {
                     waitingDrawnBytes.addAndGet(isWaiting() ? 0 : drawnBytes);
+                    setOvertaker(false);
+                    awaitedOtherBytes = getMaxOtherBytes(drawnBytes + Math.max(deficitBytes, unitBytes), priority);
                     missingBytes = deficitBytes;
                     setWaiting(this, true);
                 }
@@ -242,6 +258,7 @@ public final class BufferBudget {
         void setSlowReader(boolean newValue) {
             if (newValue != slowReader) {
                 slowReader = newValue;
+                setOvertaker(false);
                 slowReaderBytes.addAndGet(newValue ? drawnBytes : -drawnBytes);
                 notifyFirstWaiter();
             }
@@ -276,6 +293,17 @@ public final class BufferBudget {
             if (isWaiting()) {
                 waitingDrawnBytes.addAndGet(byteCount);
             }
+            if (overtaker) {
+                overtakerBytes.addAndGet(byteCount);
+                overtaker = drawnBytes > 0;
+            }
+        }
+
+        private void setOvertaker(boolean newValue) {
+            if (newValue != overtaker) {
+                overtaker = newValue;
+                overtakerBytes.addAndGet(newValue ? drawnBytes : -drawnBytes);
+            }
         }
 
         private boolean tryDraw(long byteCount, Priority priority) {
@@ -288,24 +316,37 @@ public final class BufferBudget {
             if (closed || (priority != Priority.RUNNING && mustYieldToWaiter(ownBytes))) {
                 return false;
             }
-            long maxOtherBytes = priority == Priority.PIPELINED
-                    ? maxBytes - ownBytes - Math.min(PIPELINED_HEADROOM_FACTOR * ownBytes, 3 * maxBytes / 8)
-                    : Math.max(maxBytes / 8, maxBytes - ownBytes - Math.min(ownBytes, maxBytes / 8));
-            maxOtherBytes += slowReader ? 0 : Math.clamp(2 * maxBytes - ownBytes, 0, getExemptBytes());
+            long maxOtherBytes = getMaxOtherBytes(ownBytes, priority);
             for (long total = totalDrawnBytes.get();
                     total - drawnBytes <= maxOtherBytes;
                     total = totalDrawnBytes.get()) {
                 if (totalDrawnBytes.compareAndSet(total, total + byteCount)) {
                     recordDrawnBytes(byteCount);
+                    if (priority != Priority.RUNNING && !slowReader && hasWaiter() && !equals(firstWaiter)) {
+                        setOvertaker(true);
+                    }
                     return true;
                 }
             }
             return false;
         }
 
+        /** Returns the most that the other accounts may hold for this one to grow to {@code ownBytes}. */
+        private long getMaxOtherBytes(long ownBytes, Priority priority) {
+            long maxOtherBytes = priority == Priority.PIPELINED
+                    ? maxBytes - ownBytes - Math.min(PIPELINED_HEADROOM_FACTOR * ownBytes, 3 * maxBytes / 8)
+                    : Math.max(maxBytes / 8, maxBytes - ownBytes - Math.min(ownBytes, maxBytes / 8));
+            return maxOtherBytes + (slowReader ? 0 : Math.clamp(2 * maxBytes - ownBytes, 0, getExemptBytes()));
+        }
+
         private boolean mustYieldToWaiter(long ownBytes) {
             Account waiter = firstWaiter;
-            return waiter != null && !equals(waiter) && ownBytes > waiter.missingBytes / 2;
+            if (waiter == null || equals(waiter)) {
+                return false;
+            }
+            long earlierBytes = totalDrawnBytes.get() - overtakerBytes.get() - waitingDrawnBytes.get();
+            return ownBytes > waiter.missingBytes / 2
+                    || (ownBytes > MAX_UNIT_BYTES && earlierBytes <= waiter.awaitedOtherBytes);
         }
     }
 }

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.server.resp.protocol.BufferBudget.Account;
 import dev.tessaline.server.resp.protocol.BufferBudget.Priority;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -139,6 +141,42 @@ class BufferBudgetTest {
         assertThat(notificationCount).hasValue(1);
         assertThat(waiter.tryReserve(20 << 20, Priority.OLDEST)).isTrue();
         assertThat(similar.tryReserve(12 << 20, Priority.OLDEST)).isTrue();
+    }
+
+    /** Each step ends the oldest of the smaller commands, and offers a new one before the waiter asks again. */
+    @Test
+    void smallerCommandsStopOvertakingAWaiterThatOnlyTheyKeepOut() {
+        Queue<Account> running = new ArrayDeque<>();
+        for (Account next = budget.openAccount();
+                next.tryReserve(1 << 20, Priority.RUNNING);
+                next = budget.openAccount()) {
+            running.add(next);
+        }
+        Account waiter = budget.openAccount();
+
+        for (int step = 0; !waiter.tryReserve(8 << 20, Priority.OLDEST); step++) {
+            assertThat(step).as("commands that ended before the waiter").isLessThan(64);
+            running.remove().close();
+            Account next = budget.openAccount();
+            if (next.tryReserve(1 << 20, Priority.OLDEST)) {
+                running.add(next);
+            }
+            Account small = budget.openAccount();
+            assertThat(small.tryReserve(30_000, Priority.OLDEST)).isTrue();
+            small.close();
+        }
+    }
+
+    @Test
+    void smallerCommandsKeepOvertakingAWaiterThatAnEarlierCommandKeepsOut() {
+        assertThat(budget.openAccount().tryReserve(40 << 20, Priority.OLDEST)).isTrue();
+        assertThat(budget.openAccount().tryReserve(20 << 20, Priority.OLDEST)).isFalse();
+
+        for (int count = 0; count < 1000; count++) {
+            Account next = budget.openAccount();
+            assertThat(next.tryReserve(1 << 20, Priority.OLDEST)).isTrue();
+            next.close();
+        }
     }
 
     @Test
