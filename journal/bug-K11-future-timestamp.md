@@ -1,6 +1,6 @@
 # K11: a timestamp far in the future hid every report
 
-**Found by** the developers, who had documented it with a manual reset. **Such reports now get an error, and any write resets the key. The 5 minutes before the timestamp remain.**
+**Found by** the developers, who had documented it with a manual reset. **Such reports now get an error, and any write resets the key. Late reports after the timestamp remain.**
 
 **Symptom.** After two racks' clocks had been ahead, `SETNEWER` answered `OK` and was ignored until the stored time. `DEL` did not help, and each `SET` or `DEL` undid the manual reset.
 
@@ -16,11 +16,24 @@ The reply that supersedes a report names the version, so other keys pay nothing.
 
 A model tester of clients and requests found independently (L38) that one purge under the wrong clocks spreads the timestamp to keys that are first used after the correction. The dates cover those too.
 
+**The last 5 minutes** before the timestamp were at first left out, since a `DEL` of a valid report that is 4 minutes ahead leaves the same timestamp. A report now gets `ERR` there if the timestamp is over 4 s ahead and provably wrong:
+
+| Record | Why no valid report explains it |
+|---|---|
+| It has no report history of its own | It replaced no report. |
+| It is a dated write, or the key has a date at that timestamp | Only wrong timestamps get dates. |
+| It is a `SET` or `DEL` without a write-time record | Its writer took the timestamp for the present. |
+
+A write above such a record, or above a purge round that is ahead, would lose that evidence, so it first stores a date. The rule changes only replies and hidden records, never the key's version, so a wrong verdict costs an `ERR` for
+a report that would have been ignored. Letting the report pass instead would expose every `DEL` of a future report to the [races](bug-L62-L63-report-beside-future-purge.md) of far timestamps.
+An out-of-order report that another report supersedes reads nothing. One that a `SET` or `DEL` over 4 s ahead supersedes takes up to two more round trips, and so does the next write of that key.
+
 **What remains,** and why:
 
 | Case | Reason |
 |---|---|
-| The last 5 minutes before the timestamp, and a future report within the limit that `restore --match` replaced | A `DEL` of a valid report that is 4 minutes ahead leaves the same version, and duplicates of that report must stay ignored. A marker could tell the two apart only for keys that were written after the correction, and every out-of-order report of a sender whose clock is ahead would have to read it. Not built. |
+| A report that is earlier than the timestamp, and arrives from 4 s before it on | Clocks that are correct may differ by that much. Afterwards a write under wrong clocks has exactly the records of a correct write at that time. Reset keys do differ, but every ignored report of every key would have to read a date to find them. |
+| A future report within the limit that `restore --match` replaced, or that was accepted under the wrong clocks | It is a valid report, whose duplicates must stay ignored. |
 | A `SET` that fails between its two stores | Its date stays, so a first report from before that attempt is ignored. |
 
 **Rejected.**
@@ -34,4 +47,4 @@ A model tester of clients and requests found independently (L38) that one purge 
 **Cost.** A report of such a key takes five round trips. A `SET` or `DEL` without a report history takes three, and two records. After a purge under wrong clocks that applies to every write of the range, until the time of that purge.
 On three processes on a busy 32-vCPU host, in the last three of four runs of 1,000 serial requests each, the median `SET` took 2.5-3.4 ms instead of 1.5-1.9 ms, and the median report 2.1-2.7 ms instead of 1.2-1.6 ms, before [W24](bug-L40-undated-records.md) added the fifth.
 
-**Tests.** The cases of `FutureTimestampTest`, except one that guards a `DEL` and one that overlaps random requests, each failed before its part of the fix. `aReportTakesEffectShortlyBeforeTheFutureTimestamp` is expected to fail.
+**Tests.** The cases of `FutureTimestampTest`, except those that guard a valid `DEL` and one that overlaps random requests, each failed before its part of the fix. `aLateReportTakesEffectAfterTheFutureTimestamp` is expected to fail.

@@ -156,11 +156,22 @@ public final class JobWriter {
             Key key, JobRead read, Version version, long dueMicros, long deadlineNanos, Completion outcome) {
         StoredRecord stored = read.getStoredRecord();
         Runnable reserve = () -> raiseFence(key, read, version, deadlineNanos, outcome);
+        VersionedValue replaced = stored.value();
         if (!writeDates.needsDate(version.timestampMicros(), stored.time())) {
-            reserve.run();
+            if (replaced != null
+                    && version.hasReportHistory()
+                    && writeDates.mayNeedWrongTimestampMark(replaced.version(), stored.time())) {
+                writeDates.keepWrongTimestampMark(
+                        key,
+                        replaced.version(),
+                        stored.time(),
+                        deadlineNanos,
+                        Completions.continueWith(outcome, reserve));
+            } else {
+                reserve.run();
+            }
             return;
         }
-        VersionedValue replaced = stored.value();
         boolean sharesTimestamp = version.timestampMicros() == stored.getTimestampMicros()
                 && timeAdmission.hasValidEventTime(version, stored.time());
         writeDates.raiseDate(

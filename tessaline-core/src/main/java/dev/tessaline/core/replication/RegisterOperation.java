@@ -6,7 +6,9 @@ import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.store.WriteKind;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,7 +105,31 @@ final class RegisterOperation extends Operation {
                     Math.max(
                             now.getEarliestMillis(),
                             timeAdmission.isFarInFuture(replacedMillis, now) ? 0 : replacedMillis));
+        } else if (record.getTimestampMicros() > now.latestMicros()
+                && record.getVersion().hasReportHistory()) {
+            // A purge round that is ahead has a wrong timestamp, like a write without a report history.
+            Version replaced =
+                    query.getHighestTimestampMicros() > query.getLatest().getTimestampMicros()
+                            ? new Version(query.getHighestTimestampMicros(), WriteKind.PLAIN.createWriteId(0))
+                            : query.getLatest().getVersion();
+            if (writeDates.mayNeedWrongTimestampMark(replaced, now)) {
+                storeAfterMark(record, replaced, query.createCopy());
+                return;
+            }
         }
+        storeAfterWriteTime(record, query);
+    }
+
+    private void storeAfterMark(RecordBuffer record, Version replaced, QueryResult query) {
+        writeDates.keepWrongTimestampMark(
+                batch.getKey().toKey(),
+                replaced,
+                now,
+                batch.getFirst().queryDeadlineNanos,
+                Completions.continueWith(_ -> handleQueryTimeout(), () -> storeAfterWriteTime(record, query)));
+    }
+
+    private void storeAfterWriteTime(RecordBuffer record, QueryResult query) {
         if (record.getTimestampMicros() > now.latestMicros() && writeDates.needsWriteTime(record.getVersion(), now)) {
             writeDates.storeWriteTime(
                     batch.getKey().toKey(),

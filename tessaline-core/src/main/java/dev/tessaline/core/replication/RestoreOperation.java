@@ -68,9 +68,26 @@ final class RestoreOperation extends Operation {
                 }
                 return;
             }
+            if (isDeleted(found) && writeDates.mayNeedWrongTimestampMark(found.getVersion(), now)) {
+                storeAfterMark(result.createCopy());
+                return;
+            }
             setChosenVersion(chooseVersion(found));
         }
         storeLaterRecord(result);
+    }
+
+    private void storeAfterMark(QueryResult result) {
+        Runnable store = () -> {
+            setChosenVersion(chooseVersion(result.getLatest()));
+            storeLaterRecord(result);
+        };
+        writeDates.keepWrongTimestampMark(
+                batch.getKey().toKey(),
+                result.getLatest().getVersion(),
+                now,
+                request.queryDeadlineNanos,
+                Completions.continueWith(_ -> handleQueryTimeout(), store));
     }
 
     private boolean isDeleted(RecordBuffer found) {

@@ -163,7 +163,7 @@ final class SetNewerOperation extends Operation {
         boolean mayPass = futureOrder == null
                 || Versions.getEventTimeMillis(version).orElse(Long.MAX_VALUE) < report.getEventTimeMillis();
         if (!mayPass || !timeAdmission.isFarInFuture(version.timestampMicros() / 1000, now)) {
-            ignoreReports(stored);
+            ignoreOrRefuseReports(stored, version);
             return;
         }
         jobWriter.readReservations(
@@ -179,6 +179,8 @@ final class SetNewerOperation extends Operation {
                 timeAdmission.refuseUndatedKey(batch, found);
             } else if (report.getEventTimeMillis() > order.dateMillis()) {
                 storeAtFutureTimestamp(report, found, reservations, order);
+            } else if (order.dateMillis() == Long.MAX_VALUE) {
+                ignoreOrRefuseReports(stored, found);
             } else {
                 ignoreReports(stored);
             }
@@ -202,6 +204,29 @@ final class SetNewerOperation extends Operation {
         record.setVersion(version.timestampMicros(), version.writeId(), record.getExpiresAtMillis());
         futureOrder = order;
         storeReport(report);
+    }
+
+    /** A timestamp that is ahead, but not far, hides the report. That is right only if a valid report has caused it. */
+    private void ignoreOrRefuseReports(RecordBuffer stored, Version found) {
+        if (futureOrder != null
+                || !WriteDates.mayHaveWrongTimestamp(found, now)
+                || Objects.requireNonNull(newest).getEventTimeMillis()
+                        <= (found.isReport() ? Versions.getOrderTimeMillis(found) : -1)) {
+            ignoreReports(stored);
+            return;
+        }
+        Consumer<Boolean> onRead = wrong -> {
+            if (wrong) {
+                timeAdmission.refuseWrongTimestamp(batch, found);
+            } else {
+                ignoreReports(stored);
+            }
+        };
+        writeDates.readWrongTimestamp(
+                batch.getKey().toKey(),
+                found,
+                batch.getFirst().getDeadlineNanos(),
+                Callback.of(onRead, _ -> batch.failAfterStore()));
     }
 
     private void ignoreReports(RecordBuffer stored) {

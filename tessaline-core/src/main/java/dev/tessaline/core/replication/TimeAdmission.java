@@ -87,6 +87,16 @@ final class TimeAdmission {
         batch.refuseRequests(_ -> countRefusal(refusal));
     }
 
+    /** Fails the reports of {@code batch}, which {@code found} hides by a wrong timestamp that is too near for a reset. */
+    void refuseWrongTimestamp(KeyQueue.Batch batch, Version found) {
+        var refusal = new RequestException(
+                RequestException.Kind.ERR,
+                ("the key's record has the timestamp %d ms, which wrong clocks have put ahead of cluster time."
+                                + " The key refuses reports with an earlier event time until cluster time has reached it")
+                        .formatted(found.timestampMicros() / 1000));
+        batch.refuseRequests(_ -> countRefusal(refusal));
+    }
+
     /** Ends the operation of {@code batch}, and runs its requests again when the time may be known. */
     void deferBatch(KeyQueue.Batch batch) {
         loop.schedule(ClusterClock.UNKNOWN_TIME_RETRY_DELAY, batch::failBeforeStore);

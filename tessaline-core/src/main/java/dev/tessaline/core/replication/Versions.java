@@ -130,10 +130,15 @@ public final class Versions {
         return version.isRestoredReport();
     }
 
+    static boolean isDatedWrite(Version version) {
+        return isRestored(version) && (version.writeId() & DATED_WRITE_BITS) == DATED_WRITE_BITS;
+    }
+
     /** Returns the event time of a report's version. */
     public static OptionalLong getEventTimeMillis(Version version) {
-        boolean datedWrite = isRestored(version) && (version.writeId() & DATED_WRITE_BITS) == DATED_WRITE_BITS;
-        return version.isReport() && !datedWrite ? OptionalLong.of(getOrderTimeMillis(version)) : OptionalLong.empty();
+        return version.isReport() && !isDatedWrite(version)
+                ? OptionalLong.of(getOrderTimeMillis(version))
+                : OptionalLong.empty();
     }
 
     /** Returns the time against which a report is compared: the event time of a report, or the time of any other write. */

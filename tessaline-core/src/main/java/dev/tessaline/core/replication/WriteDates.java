@@ -29,12 +29,18 @@ import java.util.function.Consumer;
  * </pre>
  *
  * <p>A report may also be ahead within the limit on event times. A write without an event time above it stores its <i>write time</i> in
- * the same form, under its own timestamp. Only the times of {@code restore --match} read that.
+ * the same form, under its own timestamp, for the times of {@code restore --match}.
+ *
+ * <p>Once a wrong timestamp is within that limit, no report passes it. The two records then only tell it from a valid one, so that a
+ * report is refused instead of ignored.
  */
 final class WriteDates {
     private static final long NO_DATE = -1;
     private static final int TIME_SHIFT = 2;
     private static final long REJECTS_TIES_BIT = 1 << 1;
+
+    /** Exceeds the distance between a date record and the writes that follow it without storing another. */
+    private static final long MAX_DATE_DISTANCE_MICROS = 1_000_000;
 
     private final Coordinator coordinator;
     private final RoundTable rounds;
@@ -155,6 +161,58 @@ final class WriteDates {
                 outcome);
     }
 
+    /**
+     * Returns whether {@link #readWrongTimestamp} can be true. The writer of {@code version} has then found it {@linkplain #isAhead ahead}
+     * too, unless its own time was wrong.
+     */
+    static boolean mayHaveWrongTimestamp(Version version, TimeBounds now) {
+        return (!version.isReport() || Versions.isRestored(version))
+                && now.isKnown()
+                && isAhead(version, TimeBounds.ofExact(now.latestMicros() + ClusterClock.MAX_WRITER_SKEW_MICROS));
+    }
+
+    /** Reads whether the timestamp of {@code found} is ahead because of wrong clocks, and not because it follows a valid report. */
+    void readWrongTimestamp(Key key, Version found, long deadlineNanos, Callback<Boolean> callback) {
+        Consumer<StoredRecord> onDate = date -> {
+            if (!mayHaveWrongTimestamp(found, date.time())) {
+                callback.onSuccess(false);
+            } else if (usesDate(found)
+                    || Versions.isDatedWrite(found)
+                    || getRecordMicros(date) >= found.timestampMicros() - MAX_DATE_DISTANCE_MICROS) {
+                callback.onSuccess(true);
+            } else if (found.isReport()
+                    || JobRead.isJobValueWithHistory(found)
+                    || !rounds.isActive(FeatureLevel.LEVEL_4)) {
+                callback.onSuccess(false);
+            } else {
+                // A SET or DEL that has stored no write time took its timestamp for the present.
+                Consumer<StoredRecord> onWriteTime =
+                        writeTime -> callback.onSuccess(getRecordMicros(writeTime) < found.timestampMicros());
+                coordinator.readRecord(
+                        ReservationKeys.createWriteTimeKey(key),
+                        new JobCall<>(rounds, deadlineNanos, null, Callback.of(onWriteTime, callback::onFailure)));
+            }
+        };
+        readDateRecord(key, deadlineNanos, Callback.of(onDate, callback::onFailure));
+    }
+
+    /** Returns whether a write above {@code replaced} needs {@link #keepWrongTimestampMark}, if it has a report history and no date. */
+    boolean mayNeedWrongTimestampMark(Version replaced, TimeBounds now) {
+        return mayHaveWrongTimestamp(replaced, now) && rounds.isActive(FeatureLevel.LEVEL_4);
+    }
+
+    /** Prepares such a write, which would look as if it followed a valid report. A date record marks the timestamp as wrong. */
+    void keepWrongTimestampMark(Key key, Version replaced, TimeBounds now, long deadlineNanos, Completion outcome) {
+        Consumer<Boolean> onRead = wrong -> {
+            if (wrong) {
+                raiseDate(key, replaced, false, now.getEarliestMillis(), false, now, deadlineNanos, outcome);
+            } else {
+                outcome.onComplete(null);
+            }
+        };
+        readWrongTimestamp(key, replaced, deadlineNanos, Callback.of(onRead, outcome::onComplete));
+    }
+
     /** Returns whether {@code version} would misstate the time of a write that is made {@code now}. */
     boolean needsWriteTime(Version version, TimeBounds now) {
         return now.isKnown()
@@ -184,8 +242,8 @@ final class WriteDates {
      * timestamp is ahead and it has stored no time, or if a later write has replaced the stored time, and has then failed or not finished.
      */
     void readWriteTimes(Key key, Version version, TimeBounds now, long deadlineNanos, Callback<WriteTimes> callback) {
-        // A write that found no report history stored its time as the date, at most one step below its own timestamp.
-        boolean usesDate = !version.hasReportHistory() || version.getKind() == WriteKind.MERGED_WITH_REPORT;
+        // Such a date is at most one step below the timestamp of its write.
+        boolean usesDate = usesDate(version);
         long timestampMicros = version.timestampMicros();
         long minRecordMicros = timestampMicros - (usesDate ? Versions.WRITE_STEP_MICROS : 0);
         long maxRecordMicros = timestampMicros - (usesDate ? 1 : 0);
@@ -206,6 +264,11 @@ final class WriteDates {
         coordinator.readRecord(
                 usesDate ? ReservationKeys.createDateKey(key) : ReservationKeys.createWriteTimeKey(key),
                 new JobCall<>(rounds, deadlineNanos, null, Callback.of(onRead, callback::onFailure)));
+    }
+
+    /** Returns whether the write found no report history, so that it stores any time as the date. */
+    private static boolean usesDate(Version version) {
+        return !version.hasReportHistory() || version.getKind() == WriteKind.MERGED_WITH_REPORT;
     }
 
     private static boolean mayHaveWriteTime(Version version) {

@@ -666,21 +666,117 @@ class FutureTimestampTest {
         }
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "A timestamp within the limit on event times may be that of a deleted report",
-            withExceptions = AssertionError.class)
-    void aReportTakesEffectShortlyBeforeTheFutureTimestamp() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReportIsRefusedShortlyBeforeTheFutureTimestamp(boolean hasReportHistory) {
+        if (hasReportHistory) {
+            sendReport(getTrueTimeMillis() - 1000, "initial");
+        }
         setClockSkews(Duration.ofMinutes(4));
         runWrite("SET");
         setClockSkews(Duration.ZERO);
 
-        sendReport(getTrueTimeMillis(), "first");
+        assertReportIsRefusedUntilTheTimestamp();
+
+        assertThat(readValue()).hasValue("set");
+        cluster.runFor(Duration.ofMinutes(4));
+        sendReport(getTrueTimeMillis(), "after");
+        assertThat(readValue()).hasValue("after");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SET", "DEL", "IMPORT", "RESTORE", "RESTOREREPORT"})
+    void aWriteShortlyBeforeTheFutureTimestampKeepsTheRefusal(String command) {
+        sendReport(getTrueTimeMillis() - 1000, "initial");
+        setClockSkews(Duration.ofMinutes(4));
+        runWrite("DEL");
+        setClockSkews(Duration.ZERO);
+
+        for (int index = 0; index < 2; index++) {
+            if (command.equals("RESTOREREPORT")) {
+                restoreReport(command, getTrueTimeMillis(), "restored");
+            } else {
+                runWrite(command);
+            }
+            assertReportIsRefusedUntilTheTimestamp();
+        }
+    }
+
+    @Test
+    void aWriteAboveAPurgeThatIsShortlyAheadCausesTheRefusal() {
+        sendReport(getTrueTimeMillis() - 1000, "initial");
+        setClockSkews(Duration.ofMinutes(4));
+        cluster.delete("a1", "{vehicle}other");
+        cluster.getLiveness().awaitTombstonesPurged();
+        setClockSkews(Duration.ZERO);
+
+        runWrite("SET");
+
+        assertReportIsRefusedUntilTheTimestamp();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aResetKeyRefusesLaterReportsOnceItsTimestampIsNear(boolean hasLaterReport) {
+        sendReport(getTrueTimeMillis() - 1000, "initial");
+        setClockSkews(Duration.ofMinutes(6));
+        runWrite("SET");
+        setClockSkews(Duration.ZERO);
+        long earlierMillis = getTrueTimeMillis() - 10;
+        runWrite("SET");
+        if (hasLaterReport) {
+            sendReport(getTrueTimeMillis() + 10, "reset");
+        }
+        cluster.runFor(Duration.ofMinutes(1));
+
+        assertReportIsRefusedUntilTheTimestamp();
+        sendReport(earlierMillis, "ignored");
+
+        assertThat(readValue()).hasValue(hasLaterReport ? "reset" : "set");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SET", "DEL", "IMPORT", "RESTORE"})
+    void writesAboveAValidReportThatIsAheadCauseNoRefusal(String command) {
+        long eventTimeMillis = getTrueTimeMillis() + 240_000;
+        sendReport(eventTimeMillis, "ahead");
+        for (String nextCommand : List.of(command, command, "SET", "DEL")) {
+            runWrite(nextCommand);
+            sendReport(eventTimeMillis, "ahead");
+            assertThat(readValue()).isNotEqualTo(Optional.of("ahead"));
+        }
+        restoreReport("RESTOREREPORT", 1000, "restored");
+
+        sendReport(eventTimeMillis, "ahead");
+
+        assertThat(readValue()).hasValue("restored");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Nothing marks a timestamp as wrong once cluster time has reached it",
+            withExceptions = AssertionError.class)
+    void aLateReportTakesEffectAfterTheFutureTimestamp() {
+        setClockSkews(Duration.ofMinutes(1));
+        runWrite("SET");
+        setClockSkews(Duration.ZERO);
+        long eventTimeMillis = getTrueTimeMillis();
+        cluster.runFor(Duration.ofMinutes(1));
+
+        sendReport(eventTimeMillis, "first");
 
         assertThat(readValue()).hasValue("first");
     }
 
+    private void assertReportIsRefusedUntilTheTimestamp() {
+        assertReportIsRefused("b1", getTrueTimeMillis() + 10, "until cluster time has reached");
+    }
+
     private void assertReportIsRefused(String name, long eventTimeMillis) {
+        assertReportIsRefused(name, eventTimeMillis, "RESTOREREPORT");
+    }
+
+    private void assertReportIsRefused(String name, long eventTimeMillis, String remedy) {
         var report = new EventTimeWrite(eventTimeMillis, "refused".getBytes(StandardCharsets.UTF_8));
         List<Object> outcomes = new ArrayList<>();
         this.<WriteResult>startRequest(
@@ -691,7 +787,7 @@ class FutureTimestampTest {
 
         assertThat(outcomes.getFirst()).isInstanceOfSatisfying(RequestException.class, refusal -> {
             assertThat(refusal.getKind()).isEqualTo(RequestException.Kind.ERR);
-            assertThat(refusal).hasMessageContaining("RESTOREREPORT");
+            assertThat(refusal).hasMessageContaining(remedy);
         });
     }
 
