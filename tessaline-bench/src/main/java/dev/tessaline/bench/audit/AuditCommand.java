@@ -142,7 +142,7 @@ public final class AuditCommand implements Callable<Integer> {
         try (Testbed testbed =
                 new Testbed(createClusterSettings(), new LoopbackHosts(0), CLUSTER_SIZE, chosen.getTestbedFeatures())) {
             AuditedCluster audit = new AuditedCluster(testbed, recording, new BulkKeys(recording, bulkKeyCount));
-            Traffic traffic = audit.standardTraffic;
+            Traffic traffic = new Traffic(recording, audit::getAddresses);
             traffic.startStandardClients(bulkKeyCount, new CommandMix(recording, chosen.getReportLead()));
             try {
                 audit.restoreCluster();

@@ -47,7 +47,6 @@ final class AuditedCluster {
     final LocalCluster cluster;
     final Recording recording;
     final BulkKeys bulkKeys;
-    final Traffic standardTraffic;
 
     private final Map<NodeProcess, Incarnation> incarnations = new HashMap<>();
     private final List<String> mountPoints = new ArrayList<>();
@@ -59,7 +58,6 @@ final class AuditedCluster {
         this.cluster = testbed.getCluster();
         this.recording = recording;
         this.addresses = cluster.getAddresses();
-        this.standardTraffic = new Traffic(recording, this::getAddresses);
     }
 
     /** Returns the nodes that clients use, including those that are down or joining. Thread-safe. */

@@ -19,9 +19,6 @@ final class LogGrowthScenario {
     /** With the default settings, the bulk keys take twice the memory of the logs. */
     private static final double MIN_GROWTH_FACTOR = 1.5;
 
-    /** At their full rate, the standard clients write over 3% of the bytes to keys with a long round, for which a log stays large. */
-    private static final int SHRINKING_DELAY_FACTOR = 10;
-
     private final AuditedCluster audit;
 
     LogGrowthScenario(AuditedCluster audit) {
@@ -47,7 +44,6 @@ final class LogGrowthScenario {
     /** The logs can shrink by {@link #MIN_GROWTH_FACTOR} only if they had grown by it. */
     private void shrinkLogs() throws IOException, InterruptedException {
         long expectedBytes = (long) (sumLogBytes() / MIN_GROWTH_FACTOR);
-        audit.standardTraffic.setDelayFactor(SHRINKING_DELAY_FACTOR);
         Traffic churn = new Traffic(audit.recording, audit::getAddresses);
         churn.startClients(
                 4, Duration.ofMillis(10), () -> audit.bulkKeys.createOverwritePipeline(SHORT_CYCLE_KEY_COUNT));
@@ -56,7 +52,6 @@ final class LogGrowthScenario {
                     "the logs shrink to %d bytes".formatted(expectedBytes),
                     TIMEOUT,
                     () -> sumLogBytes() <= expectedBytes);
-            audit.standardTraffic.setDelayFactor(1);
             crashNodes(audit.cluster.getNodes());
             AuditedCluster.sleepSeconds(5);
             crashNodes(audit.cluster.getNodes());

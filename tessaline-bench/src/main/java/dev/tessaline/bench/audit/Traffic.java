@@ -36,7 +36,6 @@ final class Traffic {
     private final Supplier<List<NodeAddress>> addresses;
     private final List<Thread> threads = new ArrayList<>();
     private volatile boolean stopping;
-    private volatile int delayFactor = 1;
 
     /** The client threads call {@code addresses} before each connection. */
     Traffic(Recording recording, Supplier<List<NodeAddress>> addresses) {
@@ -71,16 +70,11 @@ final class Traffic {
                 try (RecordingClient client = new RecordingClient(recording, address)) {
                     for (int count = 0; count < PIPELINES_PER_CONNECTION && !stopping; count++) {
                         client.runPipeline(source);
-                        Thread.sleep(delay.multipliedBy(delayFactor));
+                        Thread.sleep(delay);
                     }
                 }
             });
         }
-    }
-
-    /** Multiplies the delay between the pipelines of each client. */
-    void setDelayFactor(int newDelayFactor) {
-        delayFactor = newDelayFactor;
     }
 
     void stopClients() throws InterruptedException {

@@ -35,6 +35,11 @@ final class LogSizer {
 
     private static final int SAMPLE_RUN_COUNT = 8;
     private static final int SAMPLE_RUN_LENGTH = 16;
+    private static final int PRECISE_SAMPLE_RUN_LENGTH = 512;
+
+    /** A small sample can show up to this fraction by chance, and a live head is sampled at the same entries again. */
+    private static final double MAX_DOUBTFUL_LIVE_FRACTION = 0.3;
+
     private static final int SAMPLES_PER_STEP = 4;
 
     /** A file system may discard the blocks that a truncation frees, and the next sync waits for that. */
@@ -156,11 +161,19 @@ final class LogSizer {
         return 1 - RESERVE_DIVISOR * (1 - (double) headers.getUsedBytes() / settings.getMaxHeaderBytes());
     }
 
+    private boolean isHeadLive() {
+        double liveFraction = sampleLiveFraction(SAMPLE_RUN_LENGTH);
+        if (liveFraction > MIN_LIVE_FRACTION && liveFraction <= MAX_DOUBTFUL_LIVE_FRACTION) {
+            liveFraction = sampleLiveFraction(PRECISE_SAMPLE_RUN_LENGTH);
+        }
+        return liveFraction > MIN_LIVE_FRACTION;
+    }
+
     /**
      * Samples the bytes that the next two checkpoints would pass; a concurrent checkpoint at worst distorts the sample. Large
      * values count as overwritten: the cold store rarely rewrites them, and a log full of them would slow all later writes.
      */
-    private boolean isHeadLive() {
+    private double sampleLiveFraction(int runLength) {
         long head = headers.getHead();
         long end = headers.findAddress(log.getHead() + 2 * settings.getCheckpointBytes(), headers.getTail());
         long strideBytes = (end - head) / SAMPLE_RUN_COUNT;
@@ -175,13 +188,13 @@ final class LogSizer {
             while (strideBytes < pageBytes && address < start) {
                 address = headers.getNextAddress(address);
             }
-            for (int index = 0; index < SAMPLE_RUN_LENGTH && address < start + strideBytes; index++) {
+            for (int index = 0; index < runLength && address < start + strideBytes; index++) {
                 int entryBytes = headers.getEntryBytes(address);
                 sampleBytes += entryBytes;
                 liveBytes += headers.isSmallRecord(address) && hot.isLatest(address) ? entryBytes : 0;
                 address = headers.getNextAddress(address);
             }
         }
-        return liveBytes > MIN_LIVE_FRACTION * sampleBytes;
+        return (double) liveBytes / Math.max(1, sampleBytes);
     }
 }

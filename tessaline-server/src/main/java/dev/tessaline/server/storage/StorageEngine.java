@@ -25,6 +25,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
@@ -208,6 +209,11 @@ public final class StorageEngine implements Closeable {
             maintenanceThread.close();
             refreshMarker();
         }
+    }
+
+    /** Returns the thread that runs the checkpoints, in order with other tasks. */
+    Executor getCheckpointThread() {
+        return backend.committer().getCheckpointThread();
     }
 
     private static void registerGauges(Metrics metrics, RecordDatabase records) {

@@ -14,10 +14,14 @@ import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Gatherers;
@@ -85,6 +89,27 @@ class LogGrowthTest {
         }
     }
 
+    /** Each write waits for the engine's running checkpoint, so the bound does not depend on the speed of the host. */
+    @Test
+    void theLogOfARunningEngineShrinksOnceTheKeysFitInMemory() throws IOException {
+        try (TestStore store = openStore()) {
+            writeRound(store, KEY_COUNT);
+        }
+        assertThat(readUsableLogBytes()).isGreaterThan(ROUND_BYTES);
+
+        try (TestStore store = openStore()) {
+            for (int index = 0; index < 30 * (KEY_COUNT / 10); index += 10) {
+                writeValues(store, index % (KEY_COUNT / 10), 10, VALUE_BYTES);
+                waitForCheckpoint(store);
+            }
+        }
+
+        assertThat(readUsableLogBytes()).isLessThan(ROUND_BYTES / 2);
+        try (TestStore store = openStore()) {
+            assertRecords(store);
+        }
+    }
+
     /** The lag of the engine's checkpoint thread is unbounded, so only the first large step of the shrinking is required. */
     @Test
     void theLogOfARunningEngineShrinksBelowTheFormerRound() throws IOException {
@@ -133,6 +158,36 @@ class LogGrowthTest {
         }
 
         assertThat(readUsableLogBytes()).isLessThan(StorageSettings.MIN_MEMORY_BYTES);
+    }
+
+    /** The keys that are written once have 1.2% of the bytes, but a small sample that meets one of their bursts finds far more. */
+    @Test
+    void burstsOfLiveKeysDoNotKeepTheLogLarge() throws IOException {
+        var settings = new StorageSettings(8 << 20);
+        var random = new SplittableRandom(1);
+        try (var store = new TestStore(directory, settings)) {
+            store.activateLatestFormat();
+            for (int round = 0; round < 30; round++) {
+                // The log grows until these keys are overwritten.
+                if (round == 0 || round >= 24) {
+                    writeRecords(store, createValues(100_000, 300, 1000));
+                }
+                List<KeyedValue> records = new ArrayList<>(createValues(0, 988, 1000));
+                records.addAll(random.nextInt(records.size()), createValues(1000 + 12 * round, 12, 1000));
+                records.stream().gather(Gatherers.windowFixed(100)).forEach(batch -> {
+                    writeRecords(store, batch);
+                    waitForCheckpoint(store);
+                });
+            }
+            assertRecords(store);
+        }
+
+        try (DataDirectory files = DataDirectory.open(directory);
+                RecordDatabase records = RecordDatabase.open(files, settings)) {
+            assertThat(Files.size(files.getLogFile())).isGreaterThan(3 * settings.getLogBytes());
+            assertThat(records.hot().getLog().getUsedBytes(records.getPosition()))
+                    .isLessThan(settings.getLogBytes());
+        }
     }
 
     @Test
@@ -207,16 +262,25 @@ class LogGrowthTest {
         }
     }
 
+    private static void waitForCheckpoint(TestStore store) {
+        CompletableFuture.runAsync(() -> {}, store.engine.getCheckpointThread()).join();
+    }
+
     private void writeRound(TestStore store, int keyCount) {
         writeValues(store, 0, keyCount, VALUE_BYTES);
     }
 
     private void writeValues(TestStore store, int firstIndex, int keyCount, int valueBytes) {
-        IntStream.range(firstIndex, firstIndex + keyCount)
-                .mapToObj(
-                        index -> new KeyedValue(Key.of("key:" + index), TestStore.createValue(++timestamp, valueBytes)))
+        createValues(firstIndex, keyCount, valueBytes).stream()
                 .gather(Gatherers.windowFixed(10))
                 .forEach(records -> writeRecords(store, records));
+    }
+
+    private List<KeyedValue> createValues(int firstIndex, int keyCount, int valueBytes) {
+        return IntStream.range(firstIndex, firstIndex + keyCount)
+                .mapToObj(
+                        index -> new KeyedValue(Key.of("key:" + index), TestStore.createValue(++timestamp, valueBytes)))
+                .toList();
     }
 
     private void addEntries(LogWriter writer, int firstIndex, int keyCount) throws IOException {
