@@ -27,3 +27,12 @@ P3 has its former wording again.
 after a long suspension, a fresh command on failing replicas is refused at once.
 
 **Tests.** `WaitingRequestTest`, `LateCommandTest.waitForMemoryCountsWithoutAQuorumAlsoForInputInTheSocket`, `pipelineAddsNothingToTheBacklogOfAKey`.
+
+**K39 on real processes.** A model killed two of three nodes of 128m, and kept 24 connections to the third busy with one `SET` of 256 KiB each. These are the seconds until the last error, in five rounds each.
+
+| Beside them | 0.5.0 | 0.6.0 |
+|---|---|---|
+| One pipeline of 900 `SET`s of 1,000 bytes | 1.4 | 1.2 |
+| Two | 2.9 | 1.2 |
+| Eight | 5.4-5.6 | 1.2-1.3 |
+| Four of 700, each behind a `SET` of 256 KiB | 4.2-5.2 | 1.2-1.3 |
