@@ -74,10 +74,10 @@ record Databases(
         }
     }
 
-    /** Throws unless the log, the tables and the metadata have reached the positions that the others know to be durable. */
+    /** Throws unless the log, the tables and the metadata have reached the positions that the others know to be durable, in one history. */
     static void checkComplete(
             DataDirectory directory, DirectoryMarker marker, MetadataDatabase metadata, RecordDatabase records)
-            throws CorruptionException {
+            throws IOException {
         // Every opening writes metadata before any record.
         long minMetadataPosition = Math.max(marker.metadataPosition(), Long.signum(records.getPosition()));
         checkPosition(directory.getMetadataDirectory(), metadata.getPosition(), minMetadataPosition);
@@ -96,18 +96,20 @@ record Databases(
                     "the tables hold %d loaded ranges, but %d were durable"
                             .formatted(records.cold().getLoadCount(), metadata.getRequiredLoadCount()));
         }
+        LogEpochHistory.checkSameEpoch(directory, metadata, records);
     }
 
     private static Databases openIntact(DataDirectory directory, StorageSettings settings, DiskProof proof)
             throws IOException {
         DirectoryMarker marker = DirectoryMarker.read(directory.getMarkerFile());
-        directory.prepareSubdirectories(directory.getMetadataDirectory());
+        directory.prepareSubdirectories(directory.getMetadataDirectory(), directory.getRecordsDirectory());
         try (var resources = new ResourceScope()) {
             MetadataDatabase metadata = resources.add(MetadataDatabase.open(directory));
+            LogEpochHistory.checkRecordsNotForeign(directory, metadata);
             RecordDatabase records = resources.add(RecordDatabase.openResized(directory, settings));
             checkComplete(directory, marker, metadata, records);
             directory.checkNotReplaced();
-            LogEpochHistory epochs = LogEpochHistory.startEpoch(metadata, records, proof, false);
+            LogEpochHistory epochs = LogEpochHistory.startEpoch(directory, metadata, records, proof, false);
             RangeSet salvagedRanges =
                     marker.condition() == DiskCondition.CORRUPT ? OccupiedRanges.findRanges(records) : RangeSet.EMPTY;
             resources.release();
@@ -132,7 +134,7 @@ record Databases(
             MetadataDatabase metadata = resources.add(salvageMetadata(directory));
             RecordDatabase records = resources.add(RecordDatabase.openResized(directory, settings));
             directory.checkNotReplaced();
-            LogEpochHistory epochs = LogEpochHistory.startEpoch(metadata, records, proof, true);
+            LogEpochHistory epochs = LogEpochHistory.startEpoch(directory, metadata, records, proof, true);
             RangeSet salvagedRanges = OccupiedRanges.findRanges(records);
             resources.release();
             return new Databases(metadata, records, epochs, DiskCondition.CORRUPT, salvagedRanges);

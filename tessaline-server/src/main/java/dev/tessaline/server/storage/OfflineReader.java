@@ -59,6 +59,7 @@ public final class OfflineReader {
         }
         checkExists(directory.getMetadataDirectory().resolve("CURRENT"));
         try (MetadataDatabase metadata = MetadataDatabase.open(directory)) {
+            LogEpochHistory.checkRecordsNotForeign(directory, metadata);
             Databases.checkComplete(directory, DirectoryMarker.read(directory.getMarkerFile()), metadata, records);
         }
     }

@@ -1,0 +1,46 @@
+package dev.tessaline.server.storage.directory;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * A file among the records that names their recent openings. It binds them to the metadata, which may be on another volume.
+ * Each number is one line of 16 hexadecimal digits.
+ *
+ * @param startPosition the position of the records at the last opening
+ * @param epochIds oldest first; empty if the file is missing or has no valid id
+ */
+public record EpochFile(long startPosition, List<Long> epochIds) {
+    private static final Pattern LINE_PATTERN = Pattern.compile("[0-9a-f]{16}");
+
+    public static Path getPath(DataDirectory directory) {
+        return directory.getRecordsDirectory().resolve("EPOCHS");
+    }
+
+    public static EpochFile read(DataDirectory directory) throws IOException {
+        Path file = getPath(directory);
+        List<Long> numbers = (Files.notExists(file) ? "" : Files.readString(file, ISO_8859_1))
+                .lines()
+                .filter(LINE_PATTERN.asMatchPredicate())
+                .map(HexFormat::fromHexDigitsToLong)
+                .toList();
+        return numbers.isEmpty()
+                ? new EpochFile(0, numbers)
+                : new EpochFile(numbers.getFirst(), numbers.subList(1, numbers.size()));
+    }
+
+    public void write(DataDirectory directory) throws IOException {
+        String text = Stream.concat(Stream.of(startPosition), epochIds.stream())
+                .map(number -> HexFormat.of().toHexDigits(number) + "\n")
+                .collect(Collectors.joining());
+        DurableFiles.replaceFile(getPath(directory), text.getBytes(ISO_8859_1), directory::checkNotReplaced);
+    }
+}

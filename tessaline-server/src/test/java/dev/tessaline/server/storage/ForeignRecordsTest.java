@@ -1,0 +1,167 @@
+package dev.tessaline.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tessaline.core.store.DiskCondition;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.MetadataBatch;
+import dev.tessaline.server.storage.directory.DataDirectory;
+import dev.tessaline.server.storage.directory.Directories;
+import dev.tessaline.server.storage.records.RecordDatabase;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Opens metadata beside records that it does not describe, whose log is long enough to pass the check of positions. */
+class ForeignRecordsTest {
+    private static final List<KeyedValue> FEW_RECORDS = TestStore.createRecords(0, 2, 100);
+    private static final List<KeyedValue> MANY_RECORDS = TestStore.createRecords(100, 20, 100);
+
+    @TempDir
+    Path directory;
+
+    private Path data;
+    private Path other;
+
+    @BeforeEach
+    void resolvePaths() {
+        data = directory.resolve("data");
+        other = directory.resolve("other");
+    }
+
+    @Test
+    void refusesTheRecordsOfAnotherNodeAndKeepsBoth() throws IOException {
+        writeRecords(data, FEW_RECORDS);
+        writeRecords(other, MANY_RECORDS);
+
+        swapPart("records");
+        assertOpeningIsRefused(data);
+        assertOpeningIsRefused(other);
+        assertThatThrownBy(() -> OfflineReader.forEachHeader(data, _ -> {})).hasMessageContaining("does not belong");
+
+        swapPart("records");
+        assertIntact(data, FEW_RECORDS);
+        assertIntact(other, MANY_RECORDS);
+    }
+
+    @Test
+    void refusesItsRecordsFromBeforeARebuildUntilTheyAreDeleted() throws IOException {
+        writeRecords(data, MANY_RECORDS);
+        Files.createDirectories(other.resolve("records"));
+        swapPart("records");
+        writeRecords(data, FEW_RECORDS);
+
+        swapPart("records");
+        assertOpeningIsRefused(data);
+
+        Directories.deleteRecursively(data.resolve("records"));
+        assertRecordsAreDiscarded();
+    }
+
+    @Test
+    void discardsRecordsThatHaveDivergedFromACommonSnapshot() throws IOException {
+        writeRecords(data, List.of());
+        TestFiles.copyDirectory(data, other);
+        writeRecords(data, FEW_RECORDS);
+        writeRecords(other, MANY_RECORDS);
+
+        swapPart("records");
+
+        assertRecordsAreDiscarded();
+    }
+
+    @Test
+    void discardsRecordsThatOnlyAnEarlierReleaseHasOpened() throws IOException {
+        writeRecords(data, FEW_RECORDS);
+        writeRecords(other, MANY_RECORDS);
+        Files.deleteIfExists(other.resolve("records/EPOCHS"));
+
+        swapPart("records");
+
+        assertRecordsAreDiscarded();
+    }
+
+    @Test
+    void distrustsRecordsThatACloneHasContinued() throws IOException {
+        writeRecords(data, FEW_RECORDS);
+        TestFiles.copyDirectory(data, other);
+        writeRecords(other, MANY_RECORDS);
+
+        swapPart("records");
+
+        try (var store = new TestStore(data)) {
+            assertThat(store.getCondition()).isEqualTo(DiskCondition.CORRUPT);
+            assertThat(store.scanAll()).containsAll(FEW_RECORDS).containsAll(MANY_RECORDS);
+        }
+    }
+
+    /** An opening writes to the records first, and to the metadata next. */
+    @Test
+    void opensAfterCrashesBetweenTheWritesOfAnOpening() throws IOException {
+        writeRecords(data, FEW_RECORDS);
+        for (int crashIndex = 0; crashIndex < 2; crashIndex++) {
+            Directories.deleteRecursively(other);
+            TestFiles.copyDirectory(data, other);
+            new TestStore(data).close();
+            swapPart("metadata");
+        }
+
+        assertIntact(data, FEW_RECORDS);
+    }
+
+    /** That release starts an epoch in the metadata alone, as an empty list of earlier epochs and the new id. */
+    @Test
+    void opensAfterARollbackToAnEarlierRelease() throws IOException {
+        writeRecords(data, FEW_RECORDS);
+        try (DataDirectory files = DataDirectory.open(data);
+                RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL);
+                MetadataDatabase metadata = MetadataDatabase.open(files)) {
+            var batch = new MetadataBatch();
+            batch.put("storage/epochs", writer -> {
+                writer.writeList(List.of());
+                writer.writeLong(42);
+            });
+            metadata.writeAtOpening(batch, records);
+        }
+
+        assertIntact(data, FEW_RECORDS);
+        assertIntact(data, FEW_RECORDS);
+    }
+
+    private static void writeRecords(Path path, List<KeyedValue> records) throws IOException {
+        try (var store = new TestStore(path)) {
+            store.engine.getInspection().acknowledge().run();
+            store.writeAll(records);
+            store.writeMetadata("node/id", 1);
+        }
+    }
+
+    private void swapPart(String name) throws IOException {
+        Path temporaryPath = Files.move(data.resolve(name), directory.resolve(name));
+        Files.move(other.resolve(name), data.resolve(name));
+        Files.move(temporaryPath, other.resolve(name));
+    }
+
+    private static void assertOpeningIsRefused(Path path) {
+        assertThatThrownBy(() -> new TestStore(path).close()).hasMessageContaining("records does not belong to");
+    }
+
+    private static void assertIntact(Path path, List<KeyedValue> expected) throws IOException {
+        try (var store = new TestStore(path)) {
+            assertThat(store.getCondition()).isEqualTo(DiskCondition.INTACT);
+            assertThat(store.scanAll()).containsExactlyInAnyOrderElementsOf(expected);
+        }
+    }
+
+    private void assertRecordsAreDiscarded() throws IOException {
+        try (var store = new TestStore(data)) {
+            assertThat(store.getCondition()).isEqualTo(DiskCondition.CORRUPT);
+            assertThat(store.scanAll()).isEmpty();
+        }
+    }
+}
