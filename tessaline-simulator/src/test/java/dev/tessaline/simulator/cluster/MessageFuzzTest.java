@@ -12,6 +12,8 @@ import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.messaging.Sender;
 import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.node.context.NodeListener;
+import dev.tessaline.core.node.context.NodeMessages;
+import dev.tessaline.core.node.identity.CreationAttempt;
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
@@ -156,6 +158,10 @@ class MessageFuzzTest {
             cluster.getNode("b1").getNode().getHealthMonitor().start(() -> 0);
             runStep(() -> RARE_EMPTY_REQUEST_TYPES.forEach(type -> sendRequest(type, Empty.INSTANCE)));
             PADDED_REQUEST_TYPES.forEach(type -> sendRequest(type, new Padded<>(Empty.INSTANCE)));
+            // Only a founder of an earlier release gets this type.
+            sendRequest(
+                    NodeMessages.RESERVE.type(),
+                    new NodeMessages.ReservationRequest(new CreationAttempt(1, 1, "a1"), null));
             runStep(() -> cluster.join("b2"));
             runStep(() -> cluster.getNodes().getRunningMembers().forEach(this::requestRebalance));
             runStep(() -> cluster.getNode("c1").crash());
