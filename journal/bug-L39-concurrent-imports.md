@@ -16,4 +16,17 @@ To hide that state, the store would have to be conditional, or a read would have
 
 **Cost.** Two more round trips per key, and four for a restored report. A restore takes two more for each key that it changes.
 
+The table compares the import with 0.5.0, including all other changes of this release. It has three alternated runs of 100,000 new keys of 200 bytes, on three nodes that shared one machine of 32 AMD EPYC cores.
+Other work kept its load average at 150-215, so the CPU times are the more reliable figures. An import of values first waits 3 s.
+
+| Records | Release | Duration, s | CPU of the nodes, s |
+|---|---|---|---|
+| Values | 0.5.0 | 5.5, 5.4, 3.2 | 19.5, 22.0, 16.4 |
+| Values | 0.6.0 | 8.8, 9.3, 7.5 | 23.3, 25.6, 24.0 |
+| Reports | 0.5.0 | 4.7, 5.3, 3.8 | 19.5, 20.0, 19.7 |
+| Reports | 0.6.0 | 6.7, 7.7, 5.6 | 27.5, 33.5, 28.3 |
+
+One command has up to seven round trips under one deadline. Through a proxy that delayed the nodes' TCP links each way, 2,000 values, reports and restored reports were all imported at 50 and 100 ms, in one run each.
+At 150 ms the reports failed with exit code 1 after a minute, which 0.5.0 imported. They passed with `--request-timeout-ms 4000`.
+
 **Tests.** The four cases of `EndedJobTest.twoConcurrentImportsEndWithTheLaterRecord` failed before the fix, and so did those of `aRestoreAndAConcurrentImportEndWithTheLaterRecordOfTheBackup`, and `aRestoreBeatsAConcurrentImportOfAnEarlierReport`. `aLateImportLeavesAnEarlierReportThatAClientHasRestoredAfterADelete` guards against a second store over a client's write.

@@ -797,6 +797,20 @@ class EndedJobTest {
     }
 
     @Test
+    @ExpectedToFail("one record holds the reservations of both jobs, and RESTOREREPORT loses to the higher one")
+    void theFirstOfTwoInterruptedJobsLosesToALaterRestoreReport() {
+        this.<WriteResult>runRequest((service, call) -> service.delete(KEY, call));
+        restoreReport(5000, "first");
+        cluster.runFor(Duration.ofSeconds(30));
+        interruptJob(Kind.RESTORE, createReport(2000, "wrong"));
+        interruptJob(Kind.IMPORT, createValue("unstored"));
+        delayedPermits.removeLast();
+        restoreReport(6000, "good");
+
+        assertThat(readAfterDelayedStores()).isEqualTo("good");
+    }
+
+    @Test
     void theTimesOfARestoreFindTheValueOfAnEarlierLimitedRestore() {
         setValue("bad");
         cluster.runFor(Duration.ofSeconds(30));
