@@ -9,3 +9,7 @@ A model tried these for 0.6.0.
 | A replica lacked 6,209 writes 11 s after a disk fault. | One of three nodes had a full disk for 8 s of writes, twice. | Its log had 93% of the missed bytes within 1.4 s of the fault's end. Other faults were not tried. Reads do not depend on that replica meanwhile. |
 
 The sweeps take minutes, and are not kept as tests.
+
+An unchecked exception would have ended the scrub silently. No input that causes one is known, so there is no test; it is now logged, and the step is repeated.
+
+**Power loss was not emulated on the final code of 0.6.0.** The emulation mounts a file system on a loop device, and those did not work on the machine of the last checks.

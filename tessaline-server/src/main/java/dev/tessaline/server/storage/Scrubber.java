@@ -44,6 +44,9 @@ final class Scrubber implements Runnable {
             LOGGER.warn(
                     "The scrub cannot verify the records: {}",
                     health.reportFailure(e).getMessage());
+        } catch (RuntimeException e) {
+            // The scheduler would discard the exception, and never run the scrub again.
+            LOGGER.error("A step of the scrub failed", e);
         }
     }
 
