@@ -13,27 +13,41 @@ readonly C1_ONLY_MAX_MIB=128
 # much only while it handles such values.
 readonly MIN_HEAP_MIB=192
 readonly MIN_DIRECT_MIB=384
+# The client chooses the size of its TLS records. A waiting connection holds a decrypted one, and a buffer for two more.
+readonly TLS_CONNECTION_KIB=64
+readonly DEFAULT_MAX_CLIENTS=10000
 # With less, allocation outruns ZGC under load.
 readonly MIN_ZGC_HEAP_MIB=384
 # Touching more would delay the start by many seconds.
 readonly MAX_INITIAL_HEAP_MIB=2048
 
-# Prints the memory setting from the arguments of `start`, or else from its config file.
-get_memory_setting() {
-  local memory='' config_file=''
+# Prints the setting named $1 from the arguments of `start` that follow, or else from its config file.
+get_setting() {
+  local name=$1 value='' config_file=''
+  shift
   while (($#)); do
     case $1 in
-      --memory) memory=${2:-} ;;
-      --memory=*) memory=${1#*=} ;;
+      "--$name") value=${2:-} ;;
+      "--$name="*) value=${1#*=} ;;
       --config) config_file=${2:-} ;;
       --config=*) config_file=${1#*=} ;;
     esac
     shift
   done
-  if [[ -z $memory && -f $config_file && -r $config_file ]]; then
-    memory=$(tr '\r' '\n' <"$config_file" | LC_ALL=C sed -nE 's/^[^#[:alnum:]]*memory[[:space:]]*=([^#]*).*/\1/p')
+  if [[ -z $value && -f $config_file && -r $config_file ]]; then
+    value=$(tr '\r' '\n' <"$config_file" | LC_ALL=C sed -nE "s/^[^#[:alnum:]]*${name}[[:space:]]*=([^#]*).*/\1/p")
   fi
-  echo "${memory//[[:space:]\"\']/}"
+  echo "${value//[[:space:]\"\']/}"
+}
+
+# Prints the direct memory in MiB that TLS adds. $@: the arguments of `start`. The node reports an invalid --max-clients.
+get_tls_buffer_mib() {
+  local client_count=0
+  if [[ -n $(get_setting tls-cert-file "$@") ]]; then
+    client_count=$(get_setting max-clients "$@")
+    [[ $client_count =~ ^[0-9]{1,10}$ ]] || client_count=$DEFAULT_MAX_CLIENTS
+  fi
+  echo $((10#$client_count * TLS_CONNECTION_KIB >> 10))
 }
 
 # Prints the size $1 in MiB. An invalid size gives the lowest default, and the node then reports it.
@@ -70,7 +84,7 @@ get_default_memory() {
 # Appends to the array jvm_options. $@: the arguments of `start`.
 add_node_jvm_options() {
   local memory memory_mib min_heap_mib heap_mib direct_mib
-  memory=$(get_memory_setting "$@")
+  memory=$(get_setting memory "$@")
   if [[ -z $memory ]]; then
     select_java_home java
     memory=$(get_default_memory)
@@ -80,6 +94,7 @@ add_node_jvm_options() {
   min_heap_mib=$((memory_mib <= SMALL_NODE_MAX_MIB ? MIN_HEAP_MIB : MIN_ZGC_HEAP_MIB))
   heap_mib=$((memory_mib / 4 > min_heap_mib ? memory_mib / 4 : min_heap_mib))
   direct_mib=$((memory_mib / 8 > MIN_DIRECT_MIB ? memory_mib / 8 : MIN_DIRECT_MIB))
+  direct_mib=$((direct_mib + $(get_tls_buffer_mib "$@")))
   jvm_options+=("-Xmx${heap_mib}m" "-XX:MaxDirectMemorySize=${direct_mib}m" -XX:+ExitOnOutOfMemoryError)
   if ((memory_mib <= C1_ONLY_MAX_MIB)); then
     # The optimizing compiler's arenas would take such a node over 256 MB resident.

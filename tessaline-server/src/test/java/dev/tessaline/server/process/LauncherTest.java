@@ -29,6 +29,25 @@ class LauncherTest {
         assertThat(runScript("get_default_memory")).isEqualTo(expectedSetting);
     }
 
+    /** Each TLS connection adds 64 KiB. The node itself reports an invalid count. */
+    @ParameterizedTest
+    @CsvSource({
+        "--memory 2g, 384m",
+        "--memory 8g --max-clients 50000 --peer-tls-cert-file node.pem, 1024m",
+        "--memory 512m --tls-cert-file node.pem, 1009m",
+        "--memory=8g --tls-cert-file=node.pem --max-clients=16000, 2024m",
+        "--memory 2g --tls-cert-file node.pem --max-clients many, 1009m",
+        "--config node.conf, 484m",
+        "--config node.conf --max-clients 016, 385m"
+    })
+    void directMemoryHasRoomForTheRecordsOfAllTlsClients(String arguments, String expectedLimit) throws Exception {
+        writeOldFile("node.conf", "memory = 2g\nmax-clients = 1600 # per node\ntls-cert-file = \"node.pem\"\n");
+
+        assertThat(runScript(
+                        "jvm_options=(); add_node_jvm_options %s; echo \"${jvm_options[@]}\"".formatted(arguments)))
+                .contains(" -XX:MaxDirectMemorySize=%s ".formatted(expectedLimit));
+    }
+
     /** The JVM does not check that a cache fits its jars, and an archive's files keep the time of their build. */
     @ParameterizedTest
     @ValueSource(strings = {"server.jar", "lib/tessaline-core.jar"})
