@@ -17,3 +17,7 @@ As for a deleted file, the node discards nothing until the reopening has found t
 **Cost.** One read of 8 bytes per table at a start, and per new table.
 
 **Tests.** `DiskFaultTest.stopsServingWhenATableIsTruncated`, and the blob case of `reportsATruncatedTableAtTheOpening`, failed before the fix.
+
+**On real processes.** 18 runs after the fix truncated, deleted, zeroed or flipped a bit of one table or blob file, before a start or under the running node. Each then made reads, a `SCAN`, a backup, a lagging replica's catch-up or a handoff depend on that node.
+No answer was wrong, each backup failed or restored every key, and all replicas ended with the right number of values. `check-stop` said "Safe" only after a rebuild, or beside a flipped bit that nothing had read.
+In six runs another replica was stopped for over 30 s beside the rebuild, and then needed `confirm-disk`, as the README says.

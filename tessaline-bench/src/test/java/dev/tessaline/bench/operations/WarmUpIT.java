@@ -15,10 +15,15 @@ import dev.tessaline.bench.resp.RespDriver;
 import dev.tessaline.bench.resp.RespSettings;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Pipeline;
 
 @Tag("slow")
 class WarmUpIT {
@@ -60,6 +65,29 @@ class WarmUpIT {
             Path exportFile = directory.resolve("export.jsonl");
             cluster.startCommand(node, "export", exportFile.toString()).awaitSuccess(LocalCluster.START_TIMEOUT);
             assertThat(Files.readAllLines(exportFile)).hasSize(KEY_COUNT);
+        }
+    }
+
+    /** CPU time does not depend on the load of the host. Where CPUs are scarce, this excess makes the first requests time out. */
+    @Test
+    @ExpectedToFail(
+            value = "A node of up to 512m is ready before it has compiled its request path",
+            withExceptions = AssertionError.class)
+    void firstRequestsOfSmallNodesTakeLittleMoreCpuTimeThanLaterOnes() throws Exception {
+        try (LocalCluster cluster =
+                        LocalCluster.start(new ClusterSettings(directory, "512m", List.of(), List.of(), ""), 3);
+                Jedis client = JedisConnections.openConnection(cluster.getNode(0), LocalCluster.START_TIMEOUT)) {
+            long[] cpuNanos = new long[40];
+            for (int round = 0; round < cpuNanos.length; round++) {
+                long startNanos = cluster.getCpuNanos();
+                try (Pipeline pipeline = client.pipelined()) {
+                    IntStream.range(0, 10 * KEY_COUNT).forEach(index -> pipeline.set("key:" + index, "value"));
+                }
+                cpuNanos[round] = cluster.getCpuNanos() - startNanos;
+            }
+
+            assertThat(cpuNanos[0])
+                    .isLessThan(3 * Arrays.stream(cpuNanos).sorted().toArray()[cpuNanos.length / 4]);
         }
     }
 
