@@ -8,6 +8,6 @@
 
 **Fix.** The replacement decides by the gossiped state. `recover` repeats its request while ranges are unavailable, every node answers and none recovers.
 
-**Cost.** A repeated request also covers ranges that have become unavailable since the command began.
+**Cost.** At first a repeated request also covered ranges that had become unavailable since the command began ([L60](bug-L60-recover-accepts-a-later-loss.md)).
 
 **Tests.** `ReplacementTest.predecessorThatAnsweredWithAFailedDiskIsRemovedOnceItIsDown`, `RecoveryMonitorTest`.

@@ -15,7 +15,7 @@ If that peer has rebooted, its wall clock decides. The saved offsets stay unchan
 a jump of that wall clock. Both must be served with one witness, so no rule can refuse only the pause. `--require-both-witnesses` refuses all of them. The check also finds nothing if none of the up to five saved machines of the witness's rack answers.
 
 **Cost.** One round of datagrams at each start. A machine that was paused between the last samples of its former process and its start needs both witnesses, as after a reboot.
-So does a node whose saved peer has moved, in that time, to a machine with a longer uptime (a model tester's lead). That peer's boot clock has gained and its wall clock has not, which is also what a pause shows if the peer's wall clock follows the paused machine.
+So does a node whose saved peer has moved, in that time, to a machine with a longer uptime (H67, a model tester's lead). That peer's boot clock has gained and its wall clock has not, which is also what a pause shows if the peer's wall clock follows the paused machine.
 Only an identity of the boot in the clock reading, a new format, could tell them apart, so the refusal stays and `confirm-disk` ends it. `nodeServesWithOneWitnessThatMovedToAMachineWithALongerUptime` is expected to fail.
 
 **Tests.** `DisputedProofScenarioTest.snapshotServesNoOldValueOnAMachineThatWasPausedWithAllItsClocks` failed before the fix. `snapshotServesNoOldValueAfterItsWitnessWasPausedEquallyLong` is expected to fail.

@@ -27,7 +27,7 @@ So does one foreign seed whose cluster has had a member at a silent seed's addre
 (`silentSeedIsRecognizedAsAMemberUnderAnotherSpelling`). And one foreign seed was still trusted if the other seeds were blank.
 That is [W28](bug-W28-foreign-seed-beside-blank-seeds.md). The test of H59 fails if the resolution is taken out.
 
-**A regression: names with two records.** A model tester's lead, confirmed on real processes. With three seed names of two A records each, and nodes that listen on one, `init` counted three of six seeds and failed; 0.5.0 succeeded.
+**H65, a regression: names with two records.** A model tester's lead, confirmed on real processes. With three seed names of two A records each, and nodes that listen on one, `init` counted three of six seeds and failed; 0.5.0 succeeded.
 A silent address no longer counts if it is a record of the advertised name of a node that answers at another. That node is on no other side of a partition, so at most one side still has a majority.
 Nodes that advertise IP addresses give no such evidence, and their names look like three service names that a partition has halved. `init` then still fails, and says to take the silent addresses out.
 `ClusterCreationTest.secondRecordsOfTheFoundersAreNoSilentSeeds` failed without the fix.

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tessaline.core.node.admin.NodeAdmin;
 import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
@@ -112,9 +113,16 @@ public final class AdminService implements AdminHandler {
             }
             case CONFIRM_DISK ->
                 result -> admin.confirmDisk(text, Callback.of(result::complete, result::completeExceptionally));
-            case RECOVER ->
-                result -> admin.recoverUnavailableRanges(ranges ->
-                        result.complete(Map.of("range_count", ranges.getRanges().size())));
+            case PLAN_RECOVER ->
+                result -> admin.getStatus(status -> result.complete(RangeListDocument.of(status.unavailableRanges())));
+            case RECOVER, RECOVER_RANGES -> {
+                RangeSet acceptedRanges =
+                        operation == AdminOperation.RECOVER ? RangeSet.ALL : new RangeListDocument(text).decodeRanges();
+                yield result -> admin.recoverUnavailableRanges(
+                        acceptedRanges,
+                        ranges -> result.complete(
+                                Map.of("range_count", ranges.getRanges().size())));
+            }
         };
     }
 

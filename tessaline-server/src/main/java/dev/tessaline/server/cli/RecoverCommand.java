@@ -2,9 +2,13 @@ package dev.tessaline.server.cli;
 
 import dev.tessaline.core.health.OperatorText;
 import dev.tessaline.server.admin.AdminOperation;
+import dev.tessaline.server.admin.Json;
+import dev.tessaline.server.admin.RangeListDocument;
 import dev.tessaline.server.admin.StatusDocument;
+import dev.tessaline.server.client.ClientException;
 import dev.tessaline.server.client.NodeClient;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,6 +29,7 @@ final class RecoverCommand extends ClientCommand {
     @Override
     void runCommand(NodeClient client) throws InterruptedException {
         AdminClient admin = new AdminClient(client);
+        RecoveryScope scope = createScope(admin);
         StatusDocument status = admin.fetchStatus();
         checkEveryNodeAnswers(status);
         if (status.unavailableRanges() == 0) {
@@ -41,11 +46,40 @@ final class RecoverCommand extends ClientCommand {
             throw new CliException(
                     "recovery may lose acknowledged writes in these ranges; add --accept-data-loss to proceed");
         }
-        admin.executeOperation(AdminOperation.RECOVER);
+        if (scope == null) {
+            // This request names no ranges, so a repetition could accept a later loss.
+            admin.executeOperation(AdminOperation.RECOVER);
+        } else {
+            scope.dropAvailableRanges();
+            scope.requestRecovery();
+        }
         RecoveryMonitor monitor =
-                new RecoveryMonitor(() -> admin.executeOperation(AdminOperation.RECOVER), waiter.getElapsedTime());
-        waiter.waitUntilDone(() -> monitor.describeRemainingWork(admin.fetchStatus(), waiter.getElapsedTime()));
+                new RecoveryMonitor(scope == null ? () -> {} : scope::requestRecovery, waiter.getElapsedTime());
+        waiter.waitUntilDone(() -> {
+            if (scope != null) {
+                scope.dropAvailableRanges();
+            }
+            return monitor.describeRemainingWork(admin.fetchStatus(), waiter.getElapsedTime());
+        });
         System.out.println("Every range is available again.");
+    }
+
+    /** Returns null if the node runs an earlier release. */
+    private static @Nullable RecoveryScope createScope(AdminClient admin) {
+        try {
+            return new RecoveryScope(
+                    () -> Json.decodeDocument(
+                                    admin.executeOperation(AdminOperation.PLAN_RECOVER), RangeListDocument.class)
+                            .decodeRanges(),
+                    ranges -> admin.executeOperation(
+                            AdminOperation.RECOVER_RANGES,
+                            RangeListDocument.of(ranges).ranges()));
+        } catch (ClientException failure) {
+            if (!String.valueOf(failure.getMessage()).contains("unknown subcommand")) {
+                throw failure;
+            }
+            return null;
+        }
     }
 
     /** A node that does not answer may hold the newest copy, so the operator must first decide that it is lost. */

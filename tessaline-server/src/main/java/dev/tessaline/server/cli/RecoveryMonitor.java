@@ -67,7 +67,9 @@ final class RecoveryMonitor {
                                 .map(problem -> problem.advice() == null
                                         ? problem.cause()
                                         : problem.cause() + ": " + problem.advice()),
-                        Stream.of("see `tessaline status`"))
+                        Stream.of(
+                                "see `tessaline status`",
+                                "ranges that failed after this command began need their nodes or disks back, or another `recover`"))
                 .collect(Collectors.joining("; "));
     }
 }

@@ -11,6 +11,7 @@ import dev.tessaline.core.node.status.ProblemFinder;
 import dev.tessaline.core.ownership.settings.DiskTrust;
 import dev.tessaline.core.ownership.settings.OwnershipSettings;
 import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.disk.SimulatedDisk;
@@ -110,6 +111,24 @@ class DiskConfirmationScenarioTest {
         scenario.cluster.awaitSettled();
 
         scenario.assertReadable(scenario.ownerC, valueIds);
+    }
+
+    @Test
+    void recoveryLeavesUnavailableRangesAloneThatWereNotAccepted() {
+        OwnershipScenario scenario = new OwnershipScenario(3);
+        scenario.cluster.acceptDataLoss();
+        scenario.ownerA.restartWithDisk(SimulatedDisk::wipe);
+        scenario.ownerB.restartWithDisk(SimulatedDisk::wipe);
+        scenario.cluster.runFor(LONG_WAIT);
+        RangeSet acceptedRanges = RangeSet.of(new TokenRange(0, Long.MAX_VALUE));
+
+        scenario.cluster.<RangeSet>runCommand(
+                "recover",
+                callback -> scenario.ownerC.getAdmin().recoverUnavailableRanges(acceptedRanges, callback::onSuccess));
+        scenario.cluster.runFor(LONG_WAIT.multipliedBy(2));
+
+        assertThat(scenario.cluster.getStatus("c1").unavailableRanges())
+                .isEqualTo(RangeSet.of(new TokenRange(Long.MIN_VALUE, -1)));
     }
 
     @Test

@@ -243,18 +243,23 @@ public final class NodeAdmin {
 
     /** Has each UP member rebuild the unavailable ranges that it is the target of from whatever copies remain. */
     public void recoverUnavailableRanges(Consumer<RangeSet> onStarted) throws AdminException {
+        recoverUnavailableRanges(RangeSet.ALL, onStarted);
+    }
+
+    /** Like {@link #recoverUnavailableRanges(Consumer)}, but only within {@code acceptedRanges}. */
+    public void recoverUnavailableRanges(RangeSet acceptedRanges, Consumer<RangeSet> onStarted) throws AdminException {
         checkStarted();
         getStatus(status -> {
+            RangeSet ranges = status.unavailableRanges().intersect(acceptedRanges);
             List<Member> upMembers = status.nodes().stream()
                     .filter(MemberStatus::up)
                     .map(MemberStatus::member)
                     .toList();
-            requestedRecoveries.add(status.unavailableRanges());
-            context.createPoll(NodeMessages.RECOVER, RECOVER_TIMEOUT)
-                    .collectReplies(upMembers, status.unavailableRanges(), replies -> {
-                        requestedRecoveries.remove(status.unavailableRanges());
-                        onStarted.accept(replies.values().stream().reduce(RangeSet.EMPTY, RangeSet::union));
-                    });
+            requestedRecoveries.add(ranges);
+            context.createPoll(NodeMessages.RECOVER, RECOVER_TIMEOUT).collectReplies(upMembers, ranges, replies -> {
+                requestedRecoveries.remove(ranges);
+                onStarted.accept(replies.values().stream().reduce(RangeSet.EMPTY, RangeSet::union));
+            });
         });
     }
 

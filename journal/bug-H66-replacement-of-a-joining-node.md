@@ -1,4 +1,4 @@
-# The replacement of a dead JOINING node did not remove it
+# H66: the replacement of a dead JOINING node did not remove it
 
 **Found by** a model tester of membership and ownership, as a lead. The simulator confirmed it; it was not run on real processes.
 

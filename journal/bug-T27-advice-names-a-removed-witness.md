@@ -1,4 +1,4 @@
-# `status` advised the restart of a removed member
+# T27: `status` advised the restart of a removed member
 
 **Found by** a model tester of membership and ownership, as a lead. The simulator confirmed it; it was not run on real processes.
 
