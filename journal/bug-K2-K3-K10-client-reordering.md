@@ -17,6 +17,19 @@ Three ioredis processes wrote five `SET`s per key, 1 ms apart and unawaited, thr
 
 That is within chance, and the hold stalls every reply of the connection, so it was removed. The remaining keys were not traced.
 
+**Second attempt, after Valkey's failover.** The first one still served other slots between its redirects. Now a stopping node ran nothing after its first redirect, finished the earlier commands, paused for 20 ms, and then
+redirected every command at once. Four ioredis processes wrote as above through 18 restarts per run, at a load of 130 to 165. The first two runs were simultaneous.
+
+| | Keys | Kept an older value |
+|---|---|---|
+| Present rule | 530,882 | 23 |
+| Drain, pause and redirect all | 538,422 | 12 |
+| The same, with each attempt traced inside ioredis | 327,357 | 14 |
+
+In all 14, the stopping node ran none of the key's writes, and the library sent a new one to the target while an earlier one still awaited its `MOVED`. In 13, it had already repeated the key's first write there.
+A pause only postpones that window: after it, each slot still changes its node at its own first `MOVED`, while the next write is on its way. The window is one round trip, so Valkey's zero on a quieter host is presumably its shorter one; Valkey was not run again.
+The gain is not clear of chance, and it replays every command in flight, so this was removed too.
+
 **Why no node can close it.** The target gets `SET k 5` and then `SET k 3` on one connection, exactly as from a caller who meant that order. The former node could prevent it only by never
 redirecting while a command of the slot is on its way, which it cannot know; or by never redirecting, after which ioredis meets a closed port and resends to random nodes, which reordered up to 1,277 keys per run.
 
@@ -39,7 +52,8 @@ but that is a guess at the client's delay, and would stall every cluster client 
 
 **What remains, and why.** RESP has no acknowledgement of a reply. So a node gets the same bytes from (a) a client that has read the `MOVED`, found its target dead and returned, and (b) one that has not read it yet.
 In (b) the later write must not run, and in (a) it must run at some time, or the slot is refused for good. Closing the connection does not retract the `MOVED` in the client's buffer,
-and turns the case into K10. Any rule therefore has a time after which it takes (b) for (a); it is 1 s.
+and turns the case into K10. The rule takes (b) for (a) after 1 s.
+That limit is a choice, since a command that comes back also ends the redirects. Without it, the first command of every slot that a connection was ever redirected for would go to the former target after the slot's return, and fail or time out there if that node has died.
 Not counting the time in which the client is silent would cover a paused client. It was not built: a node that regains its slots would then redirect them to their former target once more, and each such change of the map risks K2, which is likelier.
 
 ## K10: a resent write

@@ -5,7 +5,7 @@
 | Loosening | Result |
 |---|---|
 | `RoutingTest` delayed stores in place of a slow disk. | Restored: `queriesAvoidAReplicaWithASlowDisk` is the former test, beside the later one. |
-| `ShareControllerTest` allows seven samples, not six. | Stays. The product's first decrease was made smaller on purpose, since any overload builds a queue, and the test has no clock or slack. |
-| `MessageFuzzTest` skips a node that has left. | Stays. A stopped process cannot be asked to leave, and only that stop reason is skipped. |
+| `ShareControllerTest` allows seven samples, not six. | It now pins every sample, so at most 1/64 of the share remains after six. It fails if one step is smaller, which the former test allowed. The seventh sample is the product's design: any overload builds a queue, so the first decrease is small. |
+| `MessageFuzzTest` skips a node that has left. | Only the replaced node may have left; any other fails the test. That assertion was not seen failing. |
 | The rate search repeats its first two trials. | Stays. It only chooses a rate, which must then pass a run of the full length. |
 | `bin/test` runs 30 seeds, and skips `slow` and `external`. | Stays, for its limit of 10 minutes. CI runs all 300 seeds and both groups. |

@@ -2,6 +2,7 @@ package dev.tessaline.server.resp;
 
 import static dev.tessaline.server.resp.TestServer.encodeCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tessaline.core.ring.TestClusterView;
 import dev.tessaline.server.resp.TestServer.Client;
@@ -19,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -68,6 +70,24 @@ class LateCommandTest {
             assertThat(closed.readReply()).startsWith("-OVERLOADED ");
         }
         assertThat(client.readReply() + client.runInline("GET key")).isEqualTo("+OKnew");
+    }
+
+    /** The control loop accepts connections. The kernel dates them, so this test waits in real time. */
+    @Test
+    @Tag("slow")
+    void runsNoAbandonedWriteOfAConnectionThatWasAcceptedLate() throws Exception {
+        List<Client> waiting = new ArrayList<>();
+        server.runOnControlLoop(() -> assertThatCode(() -> {
+                    waiting.addAll(List.of(server.connect(), server.connect()));
+                    waiting.getFirst().send("SET key old\r\n");
+                    waiting.getLast().send("SET awaited value\r\n");
+                    Thread.sleep(TIMEOUT.plusMillis(200));
+                    waiting.getFirst().socket.shutdownOutput();
+                })
+                .doesNotThrowAnyException());
+
+        assertThat(waiting.getFirst().readReply()).startsWith("-OVERLOADED ");
+        assertThat(waiting.getLast().readReply() + client.runInline("GET key")).isEqualTo("+OKnew");
     }
 
     @Test
@@ -372,6 +392,25 @@ class LateCommandTest {
         server.service.awaitRequests(5);
         waitForDataLoop();
         assertThat(server.service.deadlinesByKey.get("last") - sendNanos).isEqualTo(TIMEOUT.toNanos());
+    }
+
+    /** If the ECHO went on waiting, the GET behind it would miss its deadline. */
+    @Test
+    void longEchoThatWaitsForMemoryFailsWithItsPipelineOnlyWithoutAQuorum() throws Exception {
+        server.stopClock();
+        server.connect().send(encodeCommand("SET", "blocked", "x".repeat(2_095_000)));
+        server.service.awaitRequests(2);
+        client.send("PING\r\nECHO " + "x".repeat(5000) + "\r\nGET NOQUORUM\r\n");
+        assertThat(client.readReply()).isEqualTo("+PONG");
+        server.advanceClock(TIMEOUT);
+        Thread.sleep(200);
+        assertThat(client.hasReply()).isFalse();
+
+        server.service.outageStartNanos = server.getTimeNanos();
+        server.advanceClock(TIMEOUT);
+
+        assertThat(client.readReply()).startsWith("-NOQUORUM ");
+        assertThat(client.readReply()).startsWith("-NOQUORUM ");
     }
 
     @Test

@@ -74,6 +74,12 @@ final class ClientProbe {
         return running;
     }
 
+    /** Returns how long the connection has waited to be accepted. Call it before any output. */
+    long measureAcceptDelayNanos() {
+        TcpInfo state = readInfo();
+        return state == null ? 0 : state.outputIdleTime().toNanos();
+    }
+
     void recordInput() {
         receivedInput = true;
     }
@@ -179,8 +185,12 @@ final class ClientProbe {
     private @Nullable TcpInfo getInfo(long nowNanos) {
         if (nowNanos - infoExpiryNanos >= 0) {
             infoExpiryNanos = nowNanos + INFO_VALIDITY_NANOS;
-            info = channel.unsafe() instanceof AbstractNioChannel.NioUnsafe socket ? TcpInfo.read(socket.ch()) : null;
+            info = readInfo();
         }
         return info;
+    }
+
+    private @Nullable TcpInfo readInfo() {
+        return channel.unsafe() instanceof AbstractNioChannel.NioUnsafe socket ? TcpInfo.read(socket.ch()) : null;
     }
 }

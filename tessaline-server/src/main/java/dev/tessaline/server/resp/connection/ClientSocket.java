@@ -76,7 +76,8 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
         this.probe = new ClientProbe(connection, channel, server.getClock(), pauses, server.getRequestTimeout());
         this.backlogEndNanos = server.getClock().getTimeNanos();
         this.backlogStartNanos = backlogEndNanos;
-        this.lastInputNanos = backlogEndNanos;
+        // The wait in the accept queue counts as a silence, since the first input may be that old.
+        this.lastInputNanos = backlogEndNanos - probe.measureAcceptDelayNanos();
         this.burstStartNanos = backlogEndNanos;
         this.burstEndNanos = backlogEndNanos;
     }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RedirectPolicyTest {
     private static final TestClusterView CLUSTER = new TestClusterView(3);
@@ -152,6 +153,29 @@ class RedirectPolicyTest {
                         .isEmpty();
             }
         }
+    }
+
+    /** One in three keys of the group is local, but each counts as if one in 60 were. */
+    @Test
+    @ExpectedToFail(
+            value = "a plain connection that repeats the keys of one replica group can pass for a cluster client",
+            withExceptions = AssertionError.class)
+    void neverRedirectsRepeatedKeysOfOneGroupInALargeCluster() {
+        SlotMap slotMap = SlotMapTest.computeSlotMap(new TestClusterView(60));
+        HintHistory history = new HintHistory(slotMap, LOCAL);
+        int[] groupSlots = IntStream.range(0, KeyTokens.SLOT_COUNT)
+                .filter(slot -> slotMap.getHolders(slot).contains(LOCAL))
+                .toArray();
+
+        assertThat(IntStream.range(0, 20_000)
+                        .filter(_ -> !findRedirectedSlots(
+                                        new RedirectPolicy(),
+                                        history,
+                                        random.ints(20, 0, groupSlots.length).map(index -> groupSlots[index]))
+                                .isEmpty())
+                        .count())
+                .as("redirected connections")
+                .isZero();
     }
 
     @Test
