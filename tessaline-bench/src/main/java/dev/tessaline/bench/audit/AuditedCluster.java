@@ -26,10 +26,10 @@ import java.util.stream.Collectors;
 final class AuditedCluster {
     static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-    /** The default request timeout of 1.8 s, and time for a busy machine to deliver the reply. */
+    /** No stall of the machine excuses a later error. */
     private static final long MAX_REPLY_MICROS = 2_500_000;
 
-    /** A later reply needs a stall of the machine, which delays the replies of one moment only. */
+    /** The default request timeout of 1.8 s, and time to deliver the reply. A later one needs a measured stall of the machine. */
     private static final long MAX_USUAL_REPLY_MICROS = 1_900_000;
 
     private static final int MAX_SECONDS_WITH_LATE_REPLIES = 2;
@@ -192,11 +192,14 @@ final class AuditedCluster {
 
     /** Expects an error reply within the request timeout for every call to {@code nodes} during the next seconds. */
     void expectRefused(String situation, List<NodeProcess> nodes) throws IOException, InterruptedException {
-        List<Call> calls = expectCalls(
-                "refused in time while " + situation,
-                nodes,
-                () -> sleepSeconds(10),
-                call -> !call.isSuccessful() && call.endMicros() - call.startMicros() <= MAX_REPLY_MICROS);
+        List<Call> calls;
+        try (var stalls = new StallMonitor(recording::getTimeMicros)) {
+            calls = expectCalls(
+                    "refused in time while " + situation,
+                    nodes,
+                    () -> sleepSeconds(10),
+                    call -> !call.isSuccessful() && endsByDeadline(call, stalls));
+        }
         long lateSecondCount = calls.stream()
                 .filter(call -> call.endMicros() - call.startMicros() > MAX_USUAL_REPLY_MICROS)
                 .map(call -> call.endMicros() / 1_000_000)
@@ -206,6 +209,12 @@ final class AuditedCluster {
             recording.addViolation("errors took over %d ms in %d different seconds while %s"
                     .formatted(MAX_USUAL_REPLY_MICROS / 1000, lateSecondCount, situation));
         }
+    }
+
+    private static boolean endsByDeadline(Call call, StallMonitor stalls) {
+        long stalledMicros = stalls.getStalledMicros(call.startMicros(), call.endMicros());
+        return call.endMicros() - call.startMicros()
+                <= Math.min(MAX_REPLY_MICROS, MAX_USUAL_REPLY_MICROS + stalledMicros);
     }
 
     /** Returns the calls that it has checked. */

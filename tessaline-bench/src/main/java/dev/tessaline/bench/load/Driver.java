@@ -14,8 +14,5 @@ public interface Driver {
 
         /** Transmits the buffered requests. Called after each batch of {@link #send} calls. */
         void flush();
-
-        /** Fails the requests that still wait for a connection with {@code BACKLOG}. */
-        default void discardUnsent() {}
     }
 }

@@ -68,13 +68,12 @@ final class LoadWorker {
         });
     }
 
-    /** Sends no further request. If the open loop is at its limit, the arrivals that have not been sent count as failures. */
+    /** Sends no further request. Arrivals that are still waiting for capacity count as failures. */
     void stop() {
         context.loop().execute(() -> {
             long stopNanos = System.nanoTime();
             sendDueRequests();
-            if (isOpenLoop() && nextArrivalNanos - stopNanos <= 0) {
-                context.session().discardUnsent();
+            if (isOpenLoop()) {
                 failBacklog(stopNanos);
             }
             stopped = true;

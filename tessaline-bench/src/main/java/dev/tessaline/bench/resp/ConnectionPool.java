@@ -45,7 +45,7 @@ final class ConnectionPool {
         if (System.nanoTime() - nextConnectNanos >= 0) {
             openMissingConnections();
         } else if (connections.stream().noneMatch(RespConnection::isReady)) {
-            failWaitingRequests("UNREACHABLE");
+            failWaitingRequests();
         }
         if (connections.size() > 1) {
             // Replies are ordered, so a request behind a slow one would be slow too, and constrain the history less.
@@ -79,11 +79,11 @@ final class ConnectionPool {
                 .count();
     }
 
-    void failWaitingRequests(String errorCode) {
+    private void failWaitingRequests() {
         while (!waitingRequests.isEmpty()) {
             RequestCommand command = waitingRequests.remove();
             command.beginAttempt(target);
-            command.handleReply(new RespReply.Failure(errorCode + " the request was not sent"));
+            command.handleReply(new RespReply.Failure("UNREACHABLE the request was not sent"));
         }
     }
 }

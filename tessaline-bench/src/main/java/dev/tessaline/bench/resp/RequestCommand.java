@@ -22,7 +22,7 @@ final class RequestCommand implements ReplyHandler {
     private static final byte[] OK_REPLY = encodeText("+OK\r\n");
     /** The errors that promise "not applied". The checker holds the server to that promise. */
     private static final List<String> REFUSAL_CODES =
-            List.of("NOQUORUM", "OVERLOADED", "NOTREADY", "TRYAGAIN", "CLUSTERDOWN", "MOVED", "UNREACHABLE", "BACKLOG");
+            List.of("NOQUORUM", "OVERLOADED", "NOTREADY", "TRYAGAIN", "CLUSTERDOWN", "MOVED", "UNREACHABLE");
 
     private static final int MAX_REDIRECT_COUNT = 5;
     /** Event times follow the monotonic clock, so that they never fall. */

@@ -57,11 +57,6 @@ final class RoutingSession implements Driver.Session {
         pools.values().forEach(ConnectionPool::flush);
     }
 
-    @Override
-    public void discardUnsent() {
-        pools.values().forEach(pool -> pool.failWaitingRequests("BACKLOG"));
-    }
-
     /** Sends {@code command} to {@code node} at the next flush. */
     void redirect(RequestCommand command, NodeAddress node) {
         getPool(node).enqueue(command);

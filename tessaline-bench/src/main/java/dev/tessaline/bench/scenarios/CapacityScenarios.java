@@ -57,6 +57,12 @@ final class CapacityScenarios {
         PhaseResult overload = generator.endPhase("overload");
         load.beginEvent("after overload", RECOVERY);
         PhaseResult drain = generator.stopLoad("overload drains");
+        for (PhaseResult phase : List.of(overload, drain)) {
+            load.expectThat(
+                    phase.failures().keySet().stream().noneMatch(failure -> failure.startsWith("OVERLOADED")),
+                    "requests were refused instead of slowed in phase '%s': %s"
+                            .formatted(phase.name(), phase.failures()));
+        }
         load.start();
         load.hold();
         load.expectNoFailures("after overload");

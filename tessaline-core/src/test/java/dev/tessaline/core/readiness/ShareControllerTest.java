@@ -44,8 +44,9 @@ class ShareControllerTest {
     }
 
     @Test
-    void slowNodeGivesUpItsShareWithinSevenSeconds() {
-        assertThat(addSamples(Fitness.MUCH_SLOWER, 7)).endsWith(0);
+    void slowNodeGivesUpAllButOneSixtyFourthWithinSixSecondsAndTheRestInTheSeventh() {
+        assertThat(addSamples(Fitness.MUCH_SLOWER, 6)).containsExactly(64, 64, 40, 40, 12, 1);
+        assertThat(addSamples(Fitness.MUCH_SLOWER, 1)).containsExactly(0);
         assertThat(controller.isFailing()).isFalse();
     }
 

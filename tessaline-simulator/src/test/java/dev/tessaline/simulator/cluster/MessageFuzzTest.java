@@ -245,6 +245,9 @@ class MessageFuzzTest {
         private void requestLeave(SimulatedNode node) {
             // The replaced node can finish its own leave while the nodes before it are asked.
             if (node.getStopReason() == NodeListener.StopReason.LEFT) {
+                assertThat(node.getName())
+                        .as("node that left without a command")
+                        .isEqualTo("c1");
                 return;
             }
             try {
