@@ -1,4 +1,4 @@
-# A connection that was accepted late ran its abandoned write
+# L65: a connection that was accepted late ran its abandoned write
 
 **Found by** a model tester of clients, by reading, and confirmed by a test with one node. It was not shown on separate processes.
 
