@@ -12,16 +12,19 @@ and beside a lagging replica it served stale values for all its keys.
 | The file | Verdict |
 |---|---|
 | Ends with the metadata's epoch, or with a later one in which nothing was logged, as after a crash in an opening | Intact |
-| Has records of a later epoch | The metadata is damaged; the records are kept, and do not vote. |
-| Has only earlier epochs of the metadata, or is missing | The records are corrupt. |
-| Shares no epoch | The node does not start. |
+| Is of another data directory, by a random id that outlives rebuilds | The node does not start. |
+| Anything else, or no file | The metadata counts as damaged: the records are kept, and do not vote. A log that is too short is corrupt, as before, unless it is from before a rebuild. |
 
-The last case is no corruption because the same wrong mounts can strike every rack, and a rebuild would then set all copies aside.
+A mismatch discards nothing, because the same wrong mounts can strike every rack.
 
-**Format.** The metadata's entry gains a flag that says that the file exists. 0.4.0 and 0.5.0 ignore both, and drop the flag at their next opening, so a rollback needs no feature level.
+**Format.** The metadata's entry gains the id of the directory. 0.4.0 and 0.5.0 ignore it and the file, and drop it at their next opening, so a rollback needs no feature level.
+
+**L66, a regression of the first form of this fix,** found by a model tester of the fixes. That form also refused a node's own volume from before a rebuild. After one boot of all racks without their volumes, no node started,
+and the manual's remedy of deleting `metadata/` left no cluster to recover. No release has it. The id of the directory now tells the two cases apart.
+CI found a second regression: the readable `EPOCHS` let `BadBlockCheck` take a wholly unreadable log for one bad block. It is no control file now, and `IoErrorTest` passes unchanged.
 
 **Limit.** The first opening after an upgrade has nothing to compare. `ring.log` and `tables/` are still bound to each other only by positions.
 
-**Cost.** Two syncs per start. A node with a foreign volume needs an operator.
+**Cost.** Two syncs per start. A node with another node's volume needs an operator.
 
-**Tests.** Four cases of `ForeignRecordsTest` failed before the fix. The others cover a clone's records, crashes in an opening, and a rollback.
+**Tests.** Four cases of `ForeignRecordsTest` failed before the fix; three of them were then changed to require that the records are kept. The others cover a clone's records, crashes in an opening, and a rollback.

@@ -22,9 +22,10 @@ import org.jspecify.annotations.Nullable;
  * The present epoch of the change log, and where the recent ones ended. See {@link ChangeCursor}.
  *
  * @param ends the last cursor of each earlier epoch, oldest first
- * @param hasEpochFile whether the epoch is in the {@link EpochFile}. Releases before 0.6.0 ignore this field, and drop it when they start an epoch.
+ * @param directoryId see {@link EpochFile}; null if the epoch is not in that file. Releases before 0.6.0 ignore this field, and drop it when they start an epoch.
  */
-record LogEpochHistory(long epochId, List<ChangeCursor> ends, boolean hasEpochFile) implements Encodable {
+record LogEpochHistory(
+        long epochId, List<ChangeCursor> ends, @Nullable Long directoryId) implements Encodable {
     private static final String METADATA_KEY = "storage/epochs";
     private static final int MAX_EPOCH_COUNT = 64;
     private static final long NO_EPOCH_ID = 0;
@@ -49,14 +50,16 @@ record LogEpochHistory(long epochId, List<ChangeCursor> ends, boolean hasEpochFi
             lastEnd = new ChangeCursor(stored.epochId, records.getPosition());
             ends.add(lastEnd);
         }
+        long directoryId =
+                stored != null && stored.directoryId != null ? stored.directoryId : new SecureRandom().nextLong();
         var history = new LogEpochHistory(
                 new SecureRandom().nextLong(),
                 List.copyOf(ends.subList(Math.max(0, ends.size() - MAX_EPOCH_COUNT), ends.size())),
-                true);
+                directoryId);
         // Invariant: at a crash, the file names the metadata's epoch, whichever that is.
         List<Long> epochIds = new ArrayList<>(stored == null ? List.of() : stored.getEpochIds());
         epochIds.add(history.epochId);
-        new EpochFile(records.getPosition(), epochIds).write(directory);
+        new EpochFile(directoryId, records.getPosition(), epochIds).write(directory);
         var batch = new MetadataBatch();
         batch.put(METADATA_KEY, history);
         proof.beginEpoch(lastEnd, metadata.getPosition(), history.epochId);
@@ -68,37 +71,39 @@ record LogEpochHistory(long epochId, List<ChangeCursor> ends, boolean hasEpochFi
     }
 
     /**
-     * Throws if the records share no epoch with {@code metadata}. They may be another node's only copy, and this node's own may
-     * be intact elsewhere, so that is no corruption. It must precede the opening of the records.
+     * Throws if the records share no epoch with {@code metadata}. It must precede the opening of the records.
+     *
+     * @throws CorruptionException for the metadata, if they are this node's from before a rebuild. They are then kept for a recovery.
+     * @throws IOException if they are of another node, whose only copy they may be
      */
     static void checkRecordsNotForeign(DataDirectory directory, MetadataDatabase metadata) throws IOException {
         LogEpochHistory stored = load(metadata);
-        List<Long> epochIds = EpochFile.read(directory).epochIds();
-        if (stored != null
-                && stored.hasEpochFile
-                && !epochIds.isEmpty()
-                && Collections.disjoint(epochIds, stored.getEpochIds())) {
-            throw new IOException(
-                    "%s does not belong to %s: it is of another node, or from before a rebuild. Attach the volume that this node used last, or empty that directory to rebuild it from the other racks"
-                            .formatted(directory.getRecordsDirectory(), directory.getMetadataDirectory()));
+        EpochFile file = EpochFile.read(directory);
+        if (stored == null
+                || stored.directoryId == null
+                || file.epochIds().isEmpty()
+                || !Collections.disjoint(file.epochIds(), stored.getEpochIds())) {
+            return;
         }
+        if (file.directoryId() == stored.directoryId) {
+            throw createMismatchError(directory);
+        }
+        throw new IOException(
+                "%s does not belong to %s, but to another node; attach this node's own volume, or an empty one to rebuild it from the other racks"
+                        .formatted(directory.getRecordsDirectory(), directory.getMetadataDirectory()));
     }
 
-    /** Throws {@link CorruptionException} for the one of {@code records} and {@code metadata} that missed an epoch of the other. */
+    /** Throws {@link CorruptionException} for the metadata, unless it and {@code records} were last written in one epoch. */
     static void checkSameEpoch(DataDirectory directory, MetadataDatabase metadata, RecordDatabase records)
             throws IOException {
         LogEpochHistory stored = load(metadata);
-        if (stored == null || !stored.hasEpochFile) {
+        if (stored == null || stored.directoryId == null) {
             return;
         }
         EpochFile file = EpochFile.read(directory);
-        if (!file.epochIds().contains(stored.epochId)) {
-            throw new CorruptionException(
-                    EpochFile.getPath(directory), "the records were not part of the last opening of the metadata");
-        }
-        if (file.epochIds().getLast() != stored.epochId && records.getPosition() > file.startPosition()) {
-            throw new CorruptionException(
-                    directory.getMetadataDirectory(), "the metadata was not part of the last opening of the records");
+        if (!file.epochIds().contains(stored.epochId)
+                || (file.epochIds().getLast() != stored.epochId && records.getPosition() > file.startPosition())) {
+            throw createMismatchError(directory);
         }
     }
 
@@ -113,7 +118,9 @@ record LogEpochHistory(long epochId, List<ChangeCursor> ends, boolean hasEpochFi
     public void encode(WireWriter writer) {
         writer.writeList(ends);
         writer.writeLong(epochId);
-        writer.writeBoolean(hasEpochFile);
+        if (directoryId != null) {
+            writer.writeLong(directoryId);
+        }
     }
 
     private static @Nullable LogEpochHistory load(MetadataDatabase metadata) throws IOException {
@@ -123,7 +130,15 @@ record LogEpochHistory(long epochId, List<ChangeCursor> ends, boolean hasEpochFi
         }
         var reader = new WireReader(stored);
         List<ChangeCursor> ends = reader.readList(ChangeCursor::decode);
-        return new LogEpochHistory(reader.readLong(), ends, reader.getRemainingBytes() > 0 && reader.readBoolean());
+        return new LogEpochHistory(
+                reader.readLong(), ends, reader.getRemainingBytes() >= Long.BYTES ? reader.readLong() : null);
+    }
+
+    private static CorruptionException createMismatchError(DataDirectory directory) {
+        return new CorruptionException(
+                directory.getMetadataDirectory(),
+                "it does not describe %s, which was last written in another opening"
+                        .formatted(directory.getRecordsDirectory()));
     }
 
     private List<Long> getEpochIds() {

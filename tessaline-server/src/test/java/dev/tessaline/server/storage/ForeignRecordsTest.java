@@ -50,21 +50,19 @@ class ForeignRecordsTest {
     }
 
     @Test
-    void refusesItsRecordsFromBeforeARebuildUntilTheyAreDeleted() throws IOException {
+    void distrustsButKeepsItsRecordsFromBeforeARebuild() throws IOException {
         writeRecords(data, MANY_RECORDS);
         Files.createDirectories(other.resolve("records"));
         swapPart("records");
         writeRecords(data, FEW_RECORDS);
 
         swapPart("records");
-        assertOpeningIsRefused(data);
 
-        Directories.deleteRecursively(data.resolve("records"));
-        assertRecordsAreDiscarded();
+        assertRecordsAreSalvaged();
     }
 
     @Test
-    void discardsRecordsThatHaveDivergedFromACommonSnapshot() throws IOException {
+    void distrustsRecordsThatHaveDivergedFromACommonSnapshot() throws IOException {
         writeRecords(data, List.of());
         TestFiles.copyDirectory(data, other);
         writeRecords(data, FEW_RECORDS);
@@ -72,18 +70,18 @@ class ForeignRecordsTest {
 
         swapPart("records");
 
-        assertRecordsAreDiscarded();
+        assertRecordsAreSalvaged();
     }
 
     @Test
-    void discardsRecordsThatOnlyAnEarlierReleaseHasOpened() throws IOException {
+    void distrustsRecordsThatOnlyAnEarlierReleaseHasOpened() throws IOException {
         writeRecords(data, FEW_RECORDS);
         writeRecords(other, MANY_RECORDS);
         Files.deleteIfExists(other.resolve("records/EPOCHS"));
 
         swapPart("records");
 
-        assertRecordsAreDiscarded();
+        assertRecordsAreSalvaged();
     }
 
     @Test
@@ -94,10 +92,7 @@ class ForeignRecordsTest {
 
         swapPart("records");
 
-        try (var store = new TestStore(data)) {
-            assertThat(store.getCondition()).isEqualTo(DiskCondition.CORRUPT);
-            assertThat(store.scanAll()).containsAll(FEW_RECORDS).containsAll(MANY_RECORDS);
-        }
+        assertRecordsAreSalvaged();
     }
 
     /** An opening writes to the records first, and to the metadata next. */
@@ -158,10 +153,12 @@ class ForeignRecordsTest {
         }
     }
 
-    private void assertRecordsAreDiscarded() throws IOException {
+    private void assertRecordsAreSalvaged() throws IOException {
         try (var store = new TestStore(data)) {
             assertThat(store.getCondition()).isEqualTo(DiskCondition.CORRUPT);
-            assertThat(store.scanAll()).isEmpty();
+            assertThat(store.scanAll()).containsAll(MANY_RECORDS);
+            assertThat(store.engine.getInspection().salvagedRanges().isEmpty()).isFalse();
+            assertThat(store.metadata.load("node/")).containsOnlyKeys("node/id");
         }
     }
 }

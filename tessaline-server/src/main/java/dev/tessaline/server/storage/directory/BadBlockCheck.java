@@ -88,6 +88,8 @@ public final class BadBlockCheck {
         Path probeFile = file.resolveSibling("WRITE_PROBE");
         try (Stream<Path> siblings = Files.list(Objects.requireNonNull(file.getParent()))) {
             boolean readable = siblings.filter(Files::isRegularFile)
+                    // It is tiny and freshly written, so it shows nothing about the reads of the log.
+                    .filter(sibling -> !sibling.getFileName().toString().startsWith(EpochFile.NAME))
                     .filter(sibling -> isTableFile(sibling) == isTableFile(file)
                             && sibling.toFile().length() > 0)
                     .limit(MAX_CONTROL_FILE_COUNT)

@@ -15,14 +15,17 @@ import java.util.stream.Stream;
  * A file among the records that names their recent openings. It binds them to the metadata, which may be on another volume.
  * Each number is one line of 16 hexadecimal digits.
  *
+ * @param directoryId a random number that the data directory keeps through rebuilds
  * @param startPosition the position of the records at the last opening
  * @param epochIds oldest first; empty if the file is missing or has no valid id
  */
-public record EpochFile(long startPosition, List<Long> epochIds) {
+public record EpochFile(long directoryId, long startPosition, List<Long> epochIds) {
+    static final String NAME = "EPOCHS";
+
     private static final Pattern LINE_PATTERN = Pattern.compile("[0-9a-f]{16}");
 
-    public static Path getPath(DataDirectory directory) {
-        return directory.getRecordsDirectory().resolve("EPOCHS");
+    private static Path getPath(DataDirectory directory) {
+        return directory.getRecordsDirectory().resolve(NAME);
     }
 
     public static EpochFile read(DataDirectory directory) throws IOException {
@@ -32,13 +35,13 @@ public record EpochFile(long startPosition, List<Long> epochIds) {
                 .filter(LINE_PATTERN.asMatchPredicate())
                 .map(HexFormat::fromHexDigitsToLong)
                 .toList();
-        return numbers.isEmpty()
-                ? new EpochFile(0, numbers)
-                : new EpochFile(numbers.getFirst(), numbers.subList(1, numbers.size()));
+        return numbers.size() < 2
+                ? new EpochFile(0, 0, List.of())
+                : new EpochFile(numbers.get(0), numbers.get(1), numbers.subList(2, numbers.size()));
     }
 
     public void write(DataDirectory directory) throws IOException {
-        String text = Stream.concat(Stream.of(startPosition), epochIds.stream())
+        String text = Stream.concat(Stream.of(directoryId, startPosition), epochIds.stream())
                 .map(number -> HexFormat.of().toHexDigits(number) + "\n")
                 .collect(Collectors.joining());
         DurableFiles.replaceFile(getPath(directory), text.getBytes(ISO_8859_1), directory::checkNotReplaced);
