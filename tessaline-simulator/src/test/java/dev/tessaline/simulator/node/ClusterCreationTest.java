@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.node.context.NodeListener.StopReason;
 import dev.tessaline.core.node.context.NodeMessages;
 import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.node.status.InitProgress.Phase;
@@ -14,6 +15,7 @@ import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.simulator.check.SingleClusterChecker;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.disk.SimulatedDisk;
 import dev.tessaline.simulator.environment.NetworkRule;
 import java.time.Duration;
 import java.util.List;
@@ -46,6 +48,22 @@ class ClusterCreationTest {
         assertThat(initialize("b2", 6).phase()).isEqualTo(Phase.DONE);
         assertThat(initialize("a1", 6).phase()).isEqualTo(Phase.ALREADY_INITIALIZED);
         assertThat(cluster.set("c2", "vehicle").isSuccessful()).isTrue();
+    }
+
+    @Test
+    void nodeWithRecordsButNoMetadataIsNoFounder() {
+        startBlankNodes("a1", "b1", "c1");
+        SimulatedNode node = cluster.getNode("c1");
+        node.restartWithDisk(SimulatedDisk::corruptMetadata);
+        cluster.runFor(Duration.ofSeconds(6));
+
+        initialize("a1", 3);
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(node.getStopReason()).isEqualTo(StopReason.REJECTED);
+        assertThat(node.getStopMessage()).contains("holds records");
+        node.restartWithDisk(SimulatedDisk::wipe);
+        cluster.runUntil("the emptied node is ready", node::isReady);
     }
 
     @Test

@@ -129,7 +129,13 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
 
     @Override
     public void startFounder(ClusterRoster genesis, Member founder) {
-        persistAndStart(genesis, founder, StartMode.FOUNDER, false);
+        // A founder votes at once with whatever its store holds, and erases the ranges that it does not own.
+        if (assessment.disk().salvagedRanges().isEmpty()) {
+            persistAndStart(genesis, founder, StartMode.FOUNDER, false);
+        } else {
+            rejectSettings(
+                    "the data directory holds records but no identity, so this node cannot found a cluster; move its records/ away and start it again");
+        }
     }
 
     @Override

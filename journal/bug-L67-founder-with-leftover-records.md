@@ -1,0 +1,15 @@
+# L67: a founder voted with the records of an earlier cluster
+
+**Found by** a model tester of the fixes.
+
+**How it showed.** A new data directory had a `records/` volume from an earlier cluster. After `init`, all 200 keys of that cluster had values, and spread to the other racks.
+
+**Cause.** Records without metadata are kept for a recovery. A founder votes at once, with whatever its store holds.
+
+**Fix.** Such a node exits with 2 instead of becoming a founder, before it stores an identity, and names the remedy. Erasing the records was rejected, since they may be a cluster's last copy.
+
+**Cost.** `init` fails with its message about a founder that stopped. Refusing earlier would need a new field in the discovery's messages.
+
+**Limit.** If the node is restarted unchanged, it keeps those records without voting, until it has rebuilt from the other racks. A `recover` before then would merge them.
+
+**Test.** `ClusterCreationTest.nodeWithRecordsButNoMetadataIsNoFounder`, which failed before the fix.
