@@ -23,6 +23,9 @@ A mismatch discards nothing, because the same wrong mounts can strike every rack
 and the manual's remedy of deleting `metadata/` left no cluster to recover. No release has it. The id of the directory now tells the two cases apart.
 CI found a second regression: the readable `EPOCHS` let `BadBlockCheck` take a wholly unreadable log for one bad block. It is no control file now, and `IoErrorTest` passes unchanged.
 
+**T28,** found by the same tester: the deletion of `EPOCHS` under a running node went unnoticed, and cost a rebuild at the next start. The check of each second now writes it again.
+`writesTheFileOfEpochsAgainIfItIsDeleted` failed before.
+
 **Limit.** The first opening after an upgrade has nothing to compare. `ring.log` and `tables/` are still bound to each other only by positions.
 
 **Cost.** Two syncs per start. A node with another node's volume needs an operator.

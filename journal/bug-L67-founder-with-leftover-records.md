@@ -8,7 +8,7 @@
 
 **Fix.** Such a node exits with 2 instead of becoming a founder, before it stores an identity, and names the remedy. Erasing the records was rejected, since they may be a cluster's last copy.
 
-**Cost.** `init` fails with its message about a founder that stopped. Refusing earlier would need a new field in the discovery's messages.
+**Cost.** `init` fails with its message about a founder that stopped, or with a closed connection if it ran through that node. Only the node's log has the cause. Refusing earlier would need a new field in the discovery's messages.
 
 **Limit.** If the node is restarted unchanged, it keeps those records without voting, until it has rebuilt from the other racks. A `recover` before then would merge them.
 

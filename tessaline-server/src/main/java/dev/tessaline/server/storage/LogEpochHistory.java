@@ -11,6 +11,7 @@ import dev.tessaline.server.storage.directory.DiskProof;
 import dev.tessaline.server.storage.directory.EpochFile;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -104,6 +105,13 @@ record LogEpochHistory(
         if (!file.epochIds().contains(stored.epochId)
                 || (file.epochIds().getLast() != stored.epochId && records.getPosition() > file.startPosition())) {
             throw createMismatchError(directory);
+        }
+    }
+
+    /** Writes the {@link EpochFile} of this running epoch again if it was deleted. */
+    void restoreMissingFile(DataDirectory directory) throws IOException {
+        if (directoryId != null && Files.notExists(EpochFile.getPath(directory))) {
+            new EpochFile(directoryId, 0, getEpochIds()).write(directory);
         }
     }
 

@@ -269,6 +269,10 @@ public final class StorageEngine implements Closeable {
         try {
             backend.health().retryFailedRead();
             databases.checkFilesExist();
+            // A revoked lease means that another process has opened the volume.
+            if (!lease.isRevoked()) {
+                databases.epochs().restoreMissingFile(directory);
+            }
         } catch (IOException e) {
             LOGGER.debug("The check of the files failed", backend.health().reportFailure(e));
         }

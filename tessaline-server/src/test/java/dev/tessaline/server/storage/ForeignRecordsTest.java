@@ -95,6 +95,21 @@ class ForeignRecordsTest {
         assertRecordsAreSalvaged();
     }
 
+    @Test
+    void writesTheFileOfEpochsAgainIfItIsDeleted() throws Exception {
+        writeRecords(data, FEW_RECORDS);
+        Path file = data.resolve("records/EPOCHS");
+        try (var _ = new TestStore(data)) {
+            Files.delete(file);
+
+            for (int attempt = 0; attempt < 600 && Files.notExists(file); attempt++) {
+                Thread.sleep(50);
+            }
+        }
+
+        assertIntact(data, FEW_RECORDS);
+    }
+
     /** An opening writes to the records first, and to the metadata next. */
     @Test
     void opensAfterCrashesBetweenTheWritesOfAnOpening() throws IOException {

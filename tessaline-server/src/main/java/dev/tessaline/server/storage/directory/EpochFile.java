@@ -24,7 +24,7 @@ public record EpochFile(long directoryId, long startPosition, List<Long> epochId
 
     private static final Pattern LINE_PATTERN = Pattern.compile("[0-9a-f]{16}");
 
-    private static Path getPath(DataDirectory directory) {
+    public static Path getPath(DataDirectory directory) {
         return directory.getRecordsDirectory().resolve(NAME);
     }
 
