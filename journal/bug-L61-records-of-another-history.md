@@ -13,9 +13,10 @@ and beside a lagging replica it served stale values for all its keys.
 |---|---|
 | Ends with the metadata's epoch, or with a later one in which nothing was logged, as after a crash in an opening | Intact |
 | Is of another data directory, by a random id that outlives rebuilds | The node does not start. |
-| Anything else, or no file | The metadata counts as damaged: the records are kept, and do not vote. A log that is too short is corrupt, as before, unless it is from before a rebuild. |
+| Is missing | The records are corrupt. A rebuild would merge kept records, and on real processes 200 keys of another cluster spread that way. |
+| Anything else | The metadata counts as damaged: the records are kept, and do not vote. A log that is too short is corrupt, as before, unless it is from before a rebuild. |
 
-A mismatch discards nothing, because the same wrong mounts can strike every rack.
+A mismatch of ids discards nothing, because the same wrong mounts can strike every rack.
 
 **Format.** The metadata's entry gains the id of the directory. 0.4.0 and 0.5.0 ignore it and the file, and drop it at their next opening, so a rollback needs no feature level.
 
@@ -30,4 +31,4 @@ CI found a second regression: the readable `EPOCHS` let `BadBlockCheck` take a w
 
 **Cost.** Two syncs per start. A node with another node's volume needs an operator.
 
-**Tests.** Four cases of `ForeignRecordsTest` failed before the fix; three of them were then changed to require that the records are kept. The others cover a clone's records, crashes in an opening, and a rollback.
+**Tests.** Four cases of `ForeignRecordsTest` failed before the fix; two of them were then changed to require that the records are kept. The others cover a clone's records, crashes in an opening, and a rollback.

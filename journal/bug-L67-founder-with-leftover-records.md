@@ -1,4 +1,4 @@
-# L67: a founder voted with the records of an earlier cluster
+# L67: a founder voted with the records of an earlier cluster (partly open)
 
 **Found by** a model tester of the fixes.
 
@@ -10,6 +10,7 @@
 
 **Cost.** `init` fails with its message about a founder that stopped, or with a closed connection if it ran through that node. Only the node's log has the cause. Refusing earlier would need a new field in the discovery's messages.
 
-**Limit.** If the node is restarted unchanged, it keeps those records without voting, until it has rebuilt from the other racks. A `recover` before then would merge them.
+**Open.** A rebuild merges the records that a node has kept, unless a purge has outdated them. So by reading, they still spread if that node is restarted unchanged, or if it joins a cluster.
+Without metadata, nothing tells them from the node's own. `EPOCHS` would have to name the cluster; that was found too late to build, or to write a test for.
 
 **Test.** `ClusterCreationTest.nodeWithRecordsButNoMetadataIsNoFounder`, which failed before the fix.

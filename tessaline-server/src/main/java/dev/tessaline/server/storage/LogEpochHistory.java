@@ -94,7 +94,7 @@ record LogEpochHistory(
                         .formatted(directory.getRecordsDirectory(), directory.getMetadataDirectory()));
     }
 
-    /** Throws {@link CorruptionException} for the metadata, unless it and {@code records} were last written in one epoch. */
+    /** Throws {@link CorruptionException} unless {@code metadata} and {@code records} were last written in one epoch. */
     static void checkSameEpoch(DataDirectory directory, MetadataDatabase metadata, RecordDatabase records)
             throws IOException {
         LogEpochHistory stored = load(metadata);
@@ -102,6 +102,10 @@ record LogEpochHistory(
             return;
         }
         EpochFile file = EpochFile.read(directory);
+        if (file.epochIds().isEmpty()) {
+            // A rebuild merges the records that were kept, and these may be of another cluster.
+            throw new CorruptionException(EpochFile.getPath(directory), "the file is missing or names no epoch");
+        }
         if (!file.epochIds().contains(stored.epochId)
                 || (file.epochIds().getLast() != stored.epochId && records.getPosition() > file.startPosition())) {
             throw createMismatchError(directory);

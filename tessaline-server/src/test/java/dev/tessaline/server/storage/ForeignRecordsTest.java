@@ -74,14 +74,17 @@ class ForeignRecordsTest {
     }
 
     @Test
-    void distrustsRecordsThatOnlyAnEarlierReleaseHasOpened() throws IOException {
+    void discardsRecordsThatOnlyAnEarlierReleaseHasOpened() throws IOException {
         writeRecords(data, FEW_RECORDS);
         writeRecords(other, MANY_RECORDS);
         Files.deleteIfExists(other.resolve("records/EPOCHS"));
 
         swapPart("records");
 
-        assertRecordsAreSalvaged();
+        try (var store = new TestStore(data)) {
+            assertThat(store.getCondition()).isEqualTo(DiskCondition.CORRUPT);
+            assertThat(store.scanAll()).isEmpty();
+        }
     }
 
     @Test
