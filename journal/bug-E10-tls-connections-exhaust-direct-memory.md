@@ -12,4 +12,7 @@
 
 **Cost.** In that case a node takes up to 625 MiB more, which the manual adds to the allowance for containers. The memory is not reserved.
 
-**Test.** `LauncherTest.directMemoryHasRoomForTheRecordsOfAllTlsClients`, whose five TLS cases failed before the fix. On real processes with 2g, the 9,000 pipelines were then all answered, at a peak resident size of 1,758 MiB.
+**Test.** `LauncherTest.directMemoryHasRoomForTheRecordsOfAllTlsClients`, whose five TLS cases failed before the fix.
+
+On a quiet host the original case passed with and without the fix. So it was repeated with a node of 512m that was paused while the clients sent. That node exited with 70 before the fix.
+After it, all 9,000 pipelines were answered, at a peak resident size of 1,119 MiB.
