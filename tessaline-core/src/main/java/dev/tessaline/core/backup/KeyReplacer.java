@@ -172,6 +172,12 @@ public final class KeyReplacer {
         /** Whether the last attempt stored the key under a conclusive reservation. */
         boolean stored;
 
+        /** The timestamp of the first record whose write time was unknown. */
+        OptionalLong undecidedTimestampMicros = OptionalLong.empty();
+
+        /** Whether the key is read again after the request timeout, since a running SET or DEL looks like a failed one. */
+        boolean deferred;
+
         boolean done;
 
         KeyState(KeyedValue expected) {
@@ -181,6 +187,7 @@ public final class KeyReplacer {
 
     private void prepareKey(KeyState state, Selection selection, Completion completion) {
         state.stored = false;
+        state.deferred = false;
         readKey(state, (read, onUsed) -> readWriteTimes(state, read, selection, onUsed), completion);
     }
 
@@ -201,7 +208,8 @@ public final class KeyReplacer {
 
     private void readWriteTimes(KeyState state, JobRead read, Selection selection, Completion completion) {
         Consumer<WriteTimes> nextStep = times -> reserveVersion(state, read, selection, times, completion);
-        if (selection.hasBounds() && !read.hasSameState(state.expected.value())) {
+        VersionedValue expected = state.expected.value();
+        if (read.hasSameState(expected) ? read.isAbsent() && read.needsWrite(expected) : selection.hasBounds()) {
             writer.readWriteTimes(
                     state.expected.key(),
                     read,
@@ -228,7 +236,17 @@ public final class KeyReplacer {
         OptionalLong selectedMicros = selection.findSelectedMicros(read, times);
         boolean excluded = !same && !reserved && selectedMicros.isEmpty();
         if (state.result == null) {
-            if (excluded && selection.isUndecided(times)) {
+            boolean undecided = excluded && selection.isUndecided(times);
+            if (undecided && state.undecidedTimestampMicros.isEmpty()) {
+                state.undecidedTimestampMicros = OptionalLong.of(stored.getTimestampMicros());
+                state.deferred = true;
+                completion.onComplete(null);
+                return;
+            }
+            // A record that has changed since the first read was written during the command.
+            if (undecided
+                    && (state.undecidedTimestampMicros.getAsLong() == stored.getTimestampMicros()
+                            || selection.startMicros() <= selection.maxTimestampMicros())) {
                 state.result =
                         new Result(1, 0, 0, 0, 1, List.of(state.expected.key().toString()));
             } else if (same || excluded) {
@@ -270,9 +288,19 @@ public final class KeyReplacer {
                 selection.maxTimestampMicros() == Long.MAX_VALUE
                         ? dueMicros
                         : Math.min(dueMicros, Math.min(read.getPastMicros(), selection.maxTimestampMicros())),
-                state.selectedMicros,
+                same ? findKeptMicros(read, times, selectedMicros) : state.selectedMicros,
                 calls.createDeadlineNanos(),
                 Callback.of(onReserved, completion::onComplete));
+    }
+
+    /** Returns the time that an absent key keeps if the job writes it only to store the backup's record of its absence. */
+    private static OptionalLong findKeptMicros(JobRead read, WriteTimes times, OptionalLong selectedMicros) {
+        if (!read.isAbsent()) {
+            return OptionalLong.empty();
+        }
+        return selectedMicros.isEmpty() && times.known()
+                ? OptionalLong.of(times.timesMicros().getLast())
+                : selectedMicros;
     }
 
     /** Leaves a report that a client has restored since the first read, unless the times enclose its event time. */
@@ -398,7 +426,7 @@ public final class KeyReplacer {
             KeyState key = waitingKeys.next();
             step.accept(key, Completions.continueWith(outcome, () -> {
                 permits.recordProgress();
-                if (!key.done) {
+                if (!key.done && !key.deferred) {
                     continuingKeys.add(key);
                 }
                 loop.execute(() -> runSequence(waitingKeys, step, continuingKeys, outcome));
@@ -415,7 +443,10 @@ public final class KeyReplacer {
                 callback.onSuccess(total);
             } else if (failedAttemptCount < MAX_ATTEMPT_COUNT && !(lastFailure instanceof UnknownDeleteTimeException)) {
                 // Most keys need a second write, for which there is nothing to wait for.
-                loop.schedule(stepFailed || failedAttemptCount > 1 ? RETRY_DELAY : Duration.ZERO, this::startAttempt);
+                Duration delay = stepFailed || failedAttemptCount > 1 ? RETRY_DELAY : Duration.ZERO;
+                loop.schedule(
+                        remainingKeys.stream().anyMatch(key -> key.deferred) ? calls.getTimeout() : delay,
+                        this::startAttempt);
             } else {
                 callback.onFailure(Objects.requireNonNullElseGet(
                         lastFailure, () -> new RepairException("another job keeps writing the same keys")));

@@ -28,6 +28,10 @@ final class ReplacerCalls {
         return failure instanceof RequestException refusal && refusal.getKind() == RequestException.Kind.OVERLOADED;
     }
 
+    Duration getTimeout() {
+        return Duration.ofNanos(timeoutNanos);
+    }
+
     long createDeadlineNanos() {
         return environment.clock().getTimeNanos() + timeoutNanos;
     }

@@ -110,6 +110,11 @@ public final class JobRead {
                 : null;
     }
 
+    /** Returns whether the key reads as absent. */
+    public boolean isAbsent() {
+        return stored.value() == null || isAbsent(stored.value());
+    }
+
     /** Returns whether the key has no value, and a purge will remove its record or has done so. */
     public boolean isForgettable() {
         VersionedValue current = stored.value();

@@ -110,7 +110,7 @@ public final class JobWriter {
      * Reserves a version for {@code expected}, whose own version only tells its event time and report history.
      *
      * @param dueMicros the time at which it must count as written, up to {@link JobRead#getDueMicros}, or 0 if it keeps the key's time
-     * @param selectedMicros the time by which a restore has selected the key
+     * @param selectedMicros the time by which a restore has selected the key, or that an absent key keeps
      */
     public void reserveVersion(
             Key key,
@@ -143,6 +143,10 @@ public final class JobWriter {
     /** Returns null if {@code version} tells when the job ran, or if the write keeps the time of an equal record. */
     private static JobTimes.@Nullable Entry createEntry(
             JobRead read, Version version, long dueMicros, OptionalLong selectedMicros, boolean keepsTimes) {
+        if (keepsTimes && selectedMicros.isPresent() && version.hasReportHistory()) {
+            // The new record of an absent key has the event time of the backup's.
+            return new JobTimes.Entry(version, selectedMicros.getAsLong(), selectedMicros.getAsLong());
+        }
         TimeBounds now = read.getStoredRecord().time();
         boolean needed = version.isReport()
                 ? !keepsTimes

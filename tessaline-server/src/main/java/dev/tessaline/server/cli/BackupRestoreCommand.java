@@ -91,7 +91,7 @@ final class BackupRestoreCommand extends ClientCommand {
             throw new CliException(String.format(
                     Locale.ROOT,
                     "%,d keys differ from the backup and are left unchanged, because their timestamps were in the future and the time of their "
-                            + "last write is unknown. To restore them, select them with --match and omit --changed-after and --changed-before. "
+                            + "last write is unknown, so it may be a good one. To restore those with a bad value, select them with --match and omit --changed-after and --changed-before. "
                             + "The first %d are:%n  %s%n%s",
                     result.undecidedCount(),
                     result.undecidedKeys().size(),

@@ -85,6 +85,15 @@ class BackupFormatTest {
     }
 
     @Test
+    void aRestoredReportIsNotReusedIfItsWriteIdAndExpiryDifferInTheSameBit() throws IOException {
+        records.put(Key.of("key"), new VersionedValue(new Version(7003, Long.MIN_VALUE), new byte[1], 1000));
+        createBackup(store, records);
+        records.put(Key.of("key"), new VersionedValue(new Version(7003, Long.MIN_VALUE + 1), new byte[1], 1001));
+
+        assertThat(readBackup(store, createBackup(store, records).id())).isEqualTo(records);
+    }
+
+    @Test
     void theKeyCountOmitsReservations() throws IOException {
         Key reservationKey = Key.of("\0tessaline-reservation{ab}" + "c".repeat(17));
         var withReservation =

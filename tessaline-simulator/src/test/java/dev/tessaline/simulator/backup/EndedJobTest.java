@@ -934,6 +934,66 @@ class EndedJobTest {
         assertThat(readAfterDelayedStores()).isEqualTo("client");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"SET", "SETNEWER", "purged"})
+    void aRestoreOfAnExpiredReportKeepsTheTimeOfAnAbsentKey(String scenario) {
+        long minMicros = getMinDueMicros();
+        byte[] value = "bad".getBytes(UTF_8);
+        Expiry expiry = Expiry.ofUnixTime(getTimeMillis() + 1000);
+        if (!scenario.equals("purged")) {
+            sendReport(1000, "first");
+        }
+        var report = new EventTimeWrite(getTimeMillis(), value, expiry);
+        this.<WriteResult>runRequest((service, call) -> {
+            if (scenario.equals("SETNEWER")) {
+                service.setNewer(KEY, report, call);
+            } else {
+                service.set(KEY, value, expiry, call);
+            }
+        });
+        long maxMicros = (getTimeMillis() + 1000) * 1000;
+        cluster.runFor(Duration.ofSeconds(scenario.equals("purged") ? 180 : 3));
+        SimulatedJob job = createDelayedJob(
+                Kind.RESTORE, new EventTimeWrite(1000, value, Expiry.ofUnixTime(maxMicros / 1000)).toRecord(0));
+        job.setTimes(minMicros, maxMicros);
+        runUntilPermit(() -> job.startTask(cluster.getNode("b1")));
+        finishJob(job);
+
+        assertThat(replaceKey(new KeyReplacer.Selection(minMicros, maxMicros, false, getTimeMillis() * 1000))
+                        .replacedCount())
+                .isOne();
+        assertThat(readAfterDelayedStores()).isEqualTo("good");
+    }
+
+    @Test
+    void aRestoreNamesNoKeyWhoseWriteTimeARunningSetHasReplaced() {
+        sendReport(getTimeMillis() + 120_000, "ahead");
+        long minMicros = getMinDueMicros();
+        setValue("bad");
+        long maxMicros = (getTimeMillis() + 1000) * 1000;
+        cluster.runFor(Duration.ofSeconds(10));
+        // From its store on, the node of the SET is cut off for a second.
+        SimulatedNode node = cluster.getNode("b1");
+        var storeSent = new AtomicBoolean();
+        NetworkRule rule = cluster.getNetwork().hold(packet -> {
+            storeSent.compareAndSet(false, new String(packet.payload(), UTF_8).contains("client"));
+            return storeSent.get() && packet.involvesHost(node.getHost());
+        });
+        node.getNode()
+                .getCoordinator(0)
+                .set(
+                        KEY,
+                        "client".getBytes(UTF_8),
+                        Expiry.NONE,
+                        RestoreDriver.createCall(node, Callback.of(_ -> {}, _ -> {})));
+        cluster.runUntil("the SET has sent its store", storeSent::get);
+        scheduleTask(1_000_000, rule::release);
+
+        assertThat(replaceKey(new KeyReplacer.Selection(minMicros, maxMicros, false, getTimeMillis() * 1000)))
+                .isEqualTo(new KeyReplacer.Result(1, 0, 0, 0, 0, List.of()));
+        assertThat(readAfterDelayedStores()).isEqualTo("client");
+    }
+
     @Test
     void timesThatEncloseARestoreLeaveAReportThatWasReplayedAtItsTimestamp() {
         long minMicros = getMinDueMicros();

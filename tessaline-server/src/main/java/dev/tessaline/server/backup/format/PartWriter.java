@@ -42,14 +42,15 @@ public final class PartWriter {
 
     /**
      * Returns the hash that identifies {@code record} in the index of a data file. It is that of its header, except for a restored report,
-     * whose version different values can share. Releases before 0.6.0 omit the value, so their entries of such records match nothing.
+     * whose version different values can share, and whose write id can cancel a change of its expiry. Releases before 0.6.0 omit the value, so their entries of such records match nothing.
      */
     public static long computeFingerprint(KeyedValue record) {
         RecordHeader header = record.getHeader();
         long fingerprint = Fingerprints.hashHeader(header);
         return header.isRestoredValue()
-                ? RecordHeader.HASHER.hashLongLongToLong(
+                ? RecordHeader.HASHER.hashLongLongLongToLong(
                         fingerprint,
+                        header.expiresAtMillis(),
                         RecordHeader.HASHER.hashBytesToLong(
                                 Objects.requireNonNull(record.value().value())))
                 : fingerprint;
