@@ -16,6 +16,7 @@ While no member has begun, `restore --id` takes another backup, and merges it wi
 | A member runs 0.5.0 or 0.4.0 | The restore begins at once, and cannot be exchanged. |
 
 **Limits.** A backup that is damaged or pruned after its verification, and then loaded in part, still cannot be exchanged. The error and the manual now say which reports the other route replaces.
+By reading, two backups can mix if the only members that have begun lose their disks after repair has spread their records, and the operator then selects another backup. A key may then have its state in either backup; no later write is lost. No test covers that.
 
 **Cost.** One more metadata write per node.
 

@@ -995,6 +995,19 @@ class EndedJobTest {
     }
 
     @Test
+    @ExpectedToFail("a load keeps the versions of the backup, and stores no job time")
+    void theTimesOfARestoreFindTheValueOfARestoreOfTheWholeCluster() {
+        long minMicros = getMinDueMicros();
+        var driver = new RestoreDriver(cluster, List.of(new KeyedValue(KEY, createReport(1000, "wrong"))));
+        driver.begin();
+        driver.complete();
+
+        replaceKey(new KeyReplacer.Selection(minMicros, getTimeMillis() * 1000, false, getTimeMillis() * 1000));
+
+        assertThat(readAfterDelayedStores()).isEqualTo("good");
+    }
+
+    @Test
     void timesThatEncloseARestoreLeaveAReportThatWasReplayedAtItsTimestamp() {
         long minMicros = getMinDueMicros();
         sendReport(getTimeMillis(), "bad");

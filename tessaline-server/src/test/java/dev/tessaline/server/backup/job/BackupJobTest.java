@@ -25,18 +25,21 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class BackupJobTest {
     @TempDir
     private Path directory;
 
+    private final Set<BackupRequest.Kind> requestKinds = ConcurrentHashMap.newKeySet();
     private volatile String address;
     private volatile long endedRestoreNumber;
     private volatile String restoringId;
@@ -72,6 +75,22 @@ class BackupJobTest {
         assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(500_000_000);
     }
 
+    @Test
+    @ExpectedToFail("the command ends the restore if every node is still empty, so a later report blocks the next one")
+    void aRestoreStaysPreparedAfterItsVerificationFails() throws Exception {
+        onPartWritten = () -> {};
+        Manifest backup = createBackup(Instant.EPOCH);
+
+        assertThatThrownBy(() -> runJob((job, cluster) -> {
+                    job.restoreCluster(cluster, backup);
+                    return backup;
+                }))
+                .hasMessageContaining("is damaged");
+        assertThat(requestKinds)
+                .contains(BackupRequest.Kind.PREPARE_RESTORE)
+                .doesNotContain(BackupRequest.Kind.FINISH_RESTORE);
+    }
+
     private void assertBackupFails() throws IOException {
         assertThatThrownBy(() -> createBackup(Instant.EPOCH)).hasMessageContaining("a restore has run");
         assertThat(new Repository(new DirectoryStore(directory)).listBackups().completeIds())
@@ -79,6 +98,14 @@ class BackupJobTest {
     }
 
     private Manifest createBackup(Instant clusterTime) throws IOException, InterruptedException {
+        return runJob((job, cluster) -> job.createBackup(cluster, clusterTime, false));
+    }
+
+    private interface JobSteps {
+        Manifest runSteps(BackupJob job, BackupCluster cluster) throws IOException, InterruptedException;
+    }
+
+    private Manifest runJob(JobSteps steps) throws IOException, InterruptedException {
         var store = new DirectoryStore(directory);
         var job = new BackupJob(() -> new StoreLocation(directory.toString(), null), store, new JobProgress(_ -> {}));
         try (var node = new FakeNode(command -> Json.encodeDocument(
@@ -86,14 +113,22 @@ class BackupJobTest {
                 var seed = new NodeClient(node.getAddress(), ClientSettings.DEFAULT)) {
             address = node.getAddress().toString();
             var cluster = new BackupCluster(seed, member -> new NodeClient(member, ClientSettings.DEFAULT));
-            return job.createBackup(cluster, clusterTime, false);
+            return steps.runSteps(job, cluster);
         }
     }
 
     private Object answerRequest(BackupRequest request) {
+        requestKinds.add(request.kind());
         return switch (request.kind()) {
             case LIST_MEMBERS -> new MemberList("1", List.of(new MemberList.Row("n0", 0, address, true)));
-            case RUN_TASK -> writeEmptyPart(request.task());
+            case RUN_TASK ->
+                request.task().kind() == Task.Kind.VERIFY
+                        ? new TaskStatus(
+                                0,
+                                0,
+                                new TaskStatus.Result(null, List.of("a file is missing"), KeyReplacer.Result.EMPTY),
+                                null)
+                        : writeEmptyPart(request.task());
             default ->
                 new ReplicaSummary(
                         foreignSummaryCount.getAndDecrement() > 0 ? "2" : "1",
