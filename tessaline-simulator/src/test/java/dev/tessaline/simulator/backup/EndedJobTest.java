@@ -385,7 +385,9 @@ class EndedJobTest {
     }
 
     @Test
-    @ExpectedToFail("the import must exceed the reservation of the ended job, whose timestamp RESTOREREPORT shares")
+    @ExpectedToFail(
+            value = "the import must exceed the reservation of the ended job, whose timestamp RESTOREREPORT shares",
+            withExceptions = AssertionError.class)
     void anImportAfterAnInterruptedJobLeavesALaterReportThatIsRestoredConcurrently() {
         this.<WriteResult>runRequest((service, call) -> service.delete(KEY, call));
         restoreReport(1000, "first");
@@ -717,7 +719,9 @@ class EndedJobTest {
     }
 
     @Test
-    @ExpectedToFail("the store of the earlier report is not conditional, and stays until the other import stores again")
+    @ExpectedToFail(
+            value = "the store of the earlier report is not conditional, and stays until the other import stores again",
+            withExceptions = AssertionError.class)
     void noReadFindsTheEarlierReportOfAConcurrentImportAfterTheLaterOne() {
         SimulatedJob laterJob = createDelayedJob(Kind.IMPORT, createReport(3000, "later"));
         runUntilPermit(() -> laterJob.startTask(cluster.getNode("a1")));
@@ -797,7 +801,9 @@ class EndedJobTest {
     }
 
     @Test
-    @ExpectedToFail("one record holds the reservations of both jobs, and RESTOREREPORT loses to the higher one")
+    @ExpectedToFail(
+            value = "one record holds the reservations of both jobs, and RESTOREREPORT loses to the higher one",
+            withExceptions = AssertionError.class)
     void theFirstOfTwoInterruptedJobsLosesToALaterRestoreReport() {
         this.<WriteResult>runRequest((service, call) -> service.delete(KEY, call));
         restoreReport(5000, "first");
@@ -884,7 +890,9 @@ class EndedJobTest {
     }
 
     @Test
-    @ExpectedToFail("two jobs read the job times of the key, and the store of one then replaces the entry of the other")
+    @ExpectedToFail(
+            value = "two jobs read the job times of the key, and the store of one then replaces the entry of the other",
+            withExceptions = AssertionError.class)
     void theTimesOfARestoreFindAReportThatTwoImportsWroteAtOnce() {
         long minMicros = getMinDueMicros();
         List<KeyedValue> backup = new ArrayList<>();
@@ -911,7 +919,9 @@ class EndedJobTest {
     }
 
     @Test
-    @ExpectedToFail("the store of the restore is not conditional, and RESTOREREPORT cannot tell whether it will arrive")
+    @ExpectedToFail(
+            value = "the store of the restore is not conditional, and RESTOREREPORT cannot tell whether it will arrive",
+            withExceptions = AssertionError.class)
     void aReportThatIsRestoredBetweenTheLastReadAndTheStoreOfALimitedRestoreStays() {
         sendReport(1000, "first");
         long minMicros = (getTimeMillis() - 1000) * 1000;
@@ -995,7 +1005,9 @@ class EndedJobTest {
     }
 
     @Test
-    @ExpectedToFail("a load keeps the versions of the backup, and stores no job time")
+    @ExpectedToFail(
+            value = "a load keeps the versions of the backup, and stores no job time",
+            withExceptions = AssertionError.class)
     void theTimesOfARestoreFindTheValueOfARestoreOfTheWholeCluster() {
         long minMicros = getMinDueMicros();
         var driver = new RestoreDriver(cluster, List.of(new KeyedValue(KEY, createReport(1000, "wrong"))));
@@ -1093,7 +1105,9 @@ class EndedJobTest {
     }
 
     @Test
-    @ExpectedToFail("a key without reports keeps no write time, so its timestamp counts once that has passed")
+    @ExpectedToFail(
+            value = "a key without reports keeps no write time, so its timestamp counts once that has passed",
+            withExceptions = AssertionError.class)
     void theTimesOfARestoreFindASetOfAKeyWithoutReportsAfterItsFutureTimestampHasPassed() {
         long minMicros = setValueShortlyBeforeItsTimestamp();
         long maxMicros = (getTimeMillis() + 1000) * 1000;

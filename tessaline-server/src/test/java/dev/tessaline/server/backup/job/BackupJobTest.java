@@ -76,7 +76,9 @@ class BackupJobTest {
     }
 
     @Test
-    @ExpectedToFail("the command ends the restore if every node is still empty, so a later report blocks the next one")
+    @ExpectedToFail(
+            value = "the command ends the restore if every node is still empty, so a later report blocks the next one",
+            withExceptions = AssertionError.class)
     void aRestoreStaysPreparedAfterItsVerificationFails() throws Exception {
         onPartWritten = () -> {};
         Manifest backup = createBackup(Instant.EPOCH);
