@@ -8,6 +8,8 @@
 
 **Fix.** Only the claim of another node keeps it from claiming again.
 
+The same held for the claim of a node that has since been removed: a model tester's lead, which the simulator confirmed. Only the claim of a present member counts now; `remove` thus ends the wait for a dead claimant.
+
 **Cost.** None.
 
-**Test.** `TakeoverScenarioTest.formerReceiverResumesItsTakeoverAfterARestart` failed before the fix.
+**Test.** `TakeoverScenarioTest.formerReceiverResumesItsTakeoverAfterARestart` and `claimOfARemovedNodeDoesNotStopTheFormerReceiver` failed before their fixes.

@@ -21,6 +21,7 @@ import dev.tessaline.core.ownership.persistence.Stage;
 import dev.tessaline.core.ownership.settings.DiskTrust;
 import dev.tessaline.core.ownership.settings.OwnershipSettings;
 import dev.tessaline.core.ownership.status.OwnershipEvent;
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.disk.SimulatedDisk;
@@ -255,6 +256,41 @@ class TakeoverScenarioTest {
         assertThat(moving.cluster.set("b1", KEY).isSuccessful())
                 .as("the write succeeds")
                 .isTrue();
+    }
+
+    @Test
+    void claimOfARemovedNodeDoesNotStopTheFormerReceiver() {
+        OwnershipScenario moving = new OwnershipScenario(3);
+        SimulatedNode joiner = moving.cluster.join("a2");
+        cancelJoinWhileSourceIsDown(moving, joiner);
+        RangeSet receivedRanges = joiner.getStates().findRanges(state -> state.role() == Role.PENDING);
+        // The wiped receiver answers the claimant, but cannot learn of its handoff from the witnesses yet.
+        NetworkRule loss = moving.network.drop(matchRequests(joiner, RangeRequest.Kind.POLL));
+        joiner.restartWithDisk(SimulatedDisk::wipe);
+        SimulatedNode claimant = moving.cluster.join("a3");
+        moving.network.drop(matchTransferRequests(claimant));
+        moving.cluster.runFor(LONG_WAIT.multipliedBy(2));
+        String key = IntStream.range(0, 10_000)
+                .mapToObj(index -> "vehicle:" + index)
+                .filter(name -> receivedRanges.contains(Key.of(name).getToken()))
+                .filter(name -> !moving.ownerB
+                        .getState(Key.of(name).getToken())
+                        .descriptor()
+                        .claims()
+                        .isEmpty())
+                .findFirst()
+                .orElseThrow();
+        claimant.crash();
+        moving.cluster.remove("b1", "a3");
+
+        loss.remove();
+        moving.cluster.runFor(Duration.ofMinutes(1));
+
+        assertThat(moving.cluster.set("b1", key).isSuccessful())
+                .as("the write succeeds")
+                .isTrue();
+        moving.ownerA.start();
+        moving.healAndVerify();
     }
 
     /** Returns a key that {@code joiner} was receiving. */

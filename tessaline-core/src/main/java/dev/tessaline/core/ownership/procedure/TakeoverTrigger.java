@@ -109,10 +109,10 @@ final class TakeoverTrigger implements RangeProcedure {
         return awaitOrphanedHandoff(range);
     }
 
-    /** A claim of an earlier process of this node has no claimant any more. */
+    /** A claim of an earlier process of this node, or of a departed node, has no claimant any more. */
     private boolean isClaimedByOtherNode(LocalRange range) {
         return range.getDescriptor().claims().stream()
-                .anyMatch(claim -> claim.rack() == context.rack() && !context.isLocal(claim.node()));
+                .anyMatch(claim -> claim.rack() == context.rack() && context.findPeer(claim.node()) != null);
     }
 
     /** Writes lack a majority while the owner is silent, and the pending node cannot vouch that its pending process has ended. */
