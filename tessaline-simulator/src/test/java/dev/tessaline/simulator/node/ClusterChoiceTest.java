@@ -12,6 +12,7 @@ import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.ring.ClusterIdentity;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.disk.SimulatedDisk;
@@ -102,6 +103,18 @@ class ClusterChoiceTest {
     }
 
     @Test
+    void restartedSeedOfAnotherClusterIsNoSecondMember() {
+        createCluster("", "a2", "b2", "c2");
+        List<SimulatedNode> founders = startBlankNodes(List.of("a1", "b1", "c1"), "a1", "b1", "c2");
+        cluster.runFor(Duration.ofSeconds(5));
+
+        cluster.getNode("c2").restart();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(founders).noneMatch(SimulatedNode::isMember);
+    }
+
+    @Test
     void blankNodesThatListEachOtherJoinThroughTwoMembers() {
         createCluster("", "a1", "b1", "c1");
         List<SimulatedNode> joiners = startBlankNodes(List.of("a3", "b3", "c3"), "a3", "b3", "c3", "a1", "b1");
@@ -141,9 +154,10 @@ class ClusterChoiceTest {
         NodeAddress ownAlias = new NodeAddress("alias.test", memberSeed.port());
         SeedSurvey survey = new SeedSurvey(ClusterName.NONE, LOCAL_PROCESS_ID);
         survey.startRound(List.of(memberSeed, ownAlias));
-        survey.recordAnswer(new SeedSurvey.Answer(memberSeed, 1, identity.clusterId(), ClusterName.NONE));
-        survey.recordAnswer(
-                new SeedSurvey.Answer(ownAlias, LOCAL_PROCESS_ID, ProcessStamp.NO_CLUSTER, ClusterName.NONE));
+        survey.recordAnswer(new SeedSurvey.Answer(
+                memberSeed, 1, identity.clusterId(), cluster.getNode("a1").getId(), ClusterName.NONE));
+        survey.recordAnswer(new SeedSurvey.Answer(
+                ownAlias, LOCAL_PROCESS_ID, ProcessStamp.NO_CLUSTER, NodeId.NONE, ClusterName.NONE));
 
         assertThat(survey.isConfirmed(roster, List::of)).isTrue();
     }
@@ -160,7 +174,8 @@ class ClusterChoiceTest {
         NodeAddress alias = new NodeAddress("alias.test", memberAddress.port());
         SeedSurvey survey = new SeedSurvey(ClusterName.NONE, LOCAL_PROCESS_ID);
         survey.startRound(List.of(answeringSeed, alias));
-        survey.recordAnswer(new SeedSurvey.Answer(answeringSeed, 1, identity.clusterId(), ClusterName.NONE));
+        survey.recordAnswer(new SeedSurvey.Answer(
+                answeringSeed, 1, identity.clusterId(), cluster.getNode("a1").getId(), ClusterName.NONE));
 
         assertThat(survey.isConfirmed(roster, List::of)).isFalse();
         assertThat(survey.isConfirmed(roster, address -> List.of(address.equals(alias) ? memberAddress : address)))

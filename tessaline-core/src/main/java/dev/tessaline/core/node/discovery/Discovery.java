@@ -198,7 +198,8 @@ public final class Discovery {
         if (!blank) {
             return;
         }
-        survey.recordAnswer(new SeedSurvey.Answer(address, stamp.processId(), stamp.clusterId(), hello.clusterName()));
+        survey.recordAnswer(new SeedSurvey.Answer(
+                address, stamp.processId(), stamp.clusterId(), stamp.nodeId(), hello.clusterName()));
         if (!hello.clusterName().equals(clusterName) && misnamedSeeds.add(address)) {
             context.getLog()
                     .warn("the cluster name of seed %s is %s, but --cluster-name is %s"

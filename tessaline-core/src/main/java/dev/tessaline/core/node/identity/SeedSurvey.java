@@ -2,6 +2,7 @@ package dev.tessaline.core.node.identity;
 
 import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.core.ring.NodeId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -34,7 +35,7 @@ public final class SeedSurvey {
     private long round;
 
     /** What one process at a seed's address said. A blank process has {@link ProcessStamp#NO_CLUSTER}. */
-    public record Answer(NodeAddress seed, long processId, long clusterId, ClusterName clusterName) {}
+    public record Answer(NodeAddress seed, long processId, long clusterId, NodeId nodeId, ClusterName clusterName) {}
 
     public SeedSurvey(ClusterName localName, long localProcessId) {
         this.localName = localName;
@@ -91,7 +92,7 @@ public final class SeedSurvey {
 
     /**
      * Returns whether the agreed cluster of {@code roster} may be joined although other seeds are silent or blank: its name, a
-     * second process or such a seed's address among its members confirms it. No length of silence does. Blank seeds may be the
+     * second member or such a seed's address among its members confirms it. No length of silence does. Blank seeds may be the
      * founders of the intended cluster.
      *
      * @param resolver gives the IP addresses of an address, since a seed and a member may spell one differently
@@ -103,7 +104,7 @@ public final class SeedSurvey {
                 Stream.concat(silentSeeds.stream(), blankSeeds.stream()).toList();
         List<NodeAddress> memberSeeds = listMemberSeeds();
         return localName.isSet()
-                || streamMemberAnswers().map(Answer::processId).distinct().count() > 1
+                || streamMemberAnswers().map(Answer::nodeId).distinct().count() > 1
                 || roster.members().stream().anyMatch(member -> otherSeeds.contains(member.address()))
                 || (blankSeeds.isEmpty()
                         && silentSeeds.stream().allMatch(seed -> isInOtherAddressFamily(seed, memberSeeds)))
