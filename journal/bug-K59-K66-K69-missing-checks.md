@@ -14,6 +14,7 @@
 
 The rules of K60, K66 and K69 are in `mutations.toml`. The warm-up's fixes for ports and free space, which K69 also lists, already had unit tests. The server's admission, which K59 also lists, is still tested only outside the simulator.
 That admission is part of the client port, which runs on real sockets and threads. Simulating it means moving it into the core, which no bug called for.
+Its two halves are checked separately. `RandomPipelinesTest` runs seeded pipelines through the real admission, with too little memory, and compares every reply with a model. The simulator refuses and delays reservations, and checks that no refused write applies.
 
 A tester once saw 355 tombstones 95 s after an upgrade. In a rolling upgrade of three processes from 0.5.0, 5,000 were all purged within 86 s of their `DEL`s. A round that a restart aborts waits up to 22 s for the next sweep, so
 95 s is no sign of a leak, and the simulator's upgrades check that every tombstone goes.
