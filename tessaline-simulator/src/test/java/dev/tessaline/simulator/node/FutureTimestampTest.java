@@ -768,6 +768,32 @@ class FutureTimestampTest {
         assertThat(readValue()).hasValue("first");
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "A DEL from before feature level 4 has no write time, like one under wrong clocks",
+            withExceptions = AssertionError.class)
+    void aRepeatedReportThatWasDeletedBeforeAnUpgradeIsAcknowledged() {
+        cluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
+        MixedReleases releases = MixedReleases.initializeCluster(cluster, 3, TokenScheme.GROUPED, FeatureLevel.LEVEL_3);
+        var report = new EventTimeWrite(getTrueTimeMillis() + 240_000, "ahead".getBytes(StandardCharsets.UTF_8));
+        sendReport(report.eventTimeMillis(), "ahead");
+        runWrite("DEL");
+        for (String name : List.of("a1", "b1", "c1")) {
+            releases.upgradeNode(cluster.getNode(name));
+            cluster.awaitSettled();
+        }
+        cluster.runFor(Duration.ofSeconds(10));
+        List<Object> outcomes = new ArrayList<>();
+
+        this.<WriteResult>startRequest(
+                "b1",
+                (service, call) -> service.setNewer(KEY, report, call),
+                Callback.of(outcomes::add, outcomes::add));
+        cluster.runUntil("the report is answered", () -> !outcomes.isEmpty());
+
+        assertThat(outcomes.getFirst()).isInstanceOf(WriteResult.class);
+    }
+
     private void assertReportIsRefusedUntilTheTimestamp() {
         assertReportIsRefused("b1", getTrueTimeMillis() + 10, "until cluster time has reached");
     }
