@@ -254,6 +254,11 @@ public final class BufferBudget {
             }
         }
 
+        /** Resumes the connection, which may have stopped reading, after a release outside its own task. */
+        void notifyOwner() {
+            onRoom.run();
+        }
+
         /** Records whether the client reads its replies so slowly that others should not wait for their memory. */
         void setSlowReader(boolean newValue) {
             if (newValue != slowReader) {

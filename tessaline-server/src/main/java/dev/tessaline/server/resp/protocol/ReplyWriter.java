@@ -169,6 +169,7 @@ public final class ReplyWriter {
             account.setSlowReader(slow);
             if (slow && backlog.stream().skip(1).anyMatch(ReplyWriter::hasPadding)) {
                 splitPaddedEntries();
+                account.notifyOwner();
             }
             if (hasBacklog()) {
                 scheduleRateCheck();
