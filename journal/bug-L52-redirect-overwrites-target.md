@@ -13,4 +13,4 @@ Refusing it was considered. Only slots are recorded, so a `DEL` of many keys wou
 
 **Cost.** None.
 
-**Test.** `RedirectTest.commandOnSeveralSlotsKeepsTheTargetOfEachRedirectedSlot` failed before the fix.
+**Test.** `RedirectTest.commandOnSeveralSlotsKeepsTheTargetOfEachRedirectedSlot` failed before the fix. `commandOnSlotsWithDifferentTargetsIsNotRedirected` is expected to fail.

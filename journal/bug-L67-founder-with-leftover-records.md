@@ -10,7 +10,7 @@
 
 **Cost.** `init` fails with its message about a founder that stopped, or with a closed connection if it ran through that node. Only the node's log has the cause. Refusing earlier would need a new field in the discovery's messages.
 
-**Open.** A rebuild merges the records that a node has kept, unless a purge has outdated them. So by reading, they still spread if that node is restarted unchanged, or if it joins a cluster.
-Without metadata, nothing tells them from the node's own. `EPOCHS` would have to name the cluster; that was found too late to build, or to write a test for.
+**Open.** A rebuild merges the records that a node has kept, unless a purge has outdated them. So they still spread if that node is restarted unchanged, or if it joins a cluster.
+Without metadata, nothing tells them from the node's own. `EPOCHS` would have to name the cluster; that was found too late to build.
 
-**Test.** `ClusterCreationTest.nodeWithRecordsButNoMetadataIsNoFounder`, which failed before the fix.
+**Test.** `ClusterCreationTest.nodeWithRecordsButNoMetadataIsNoFounder`, which failed before the fix. `joinerDropsTheRecordsOfAnotherCluster` is expected to fail.

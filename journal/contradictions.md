@@ -9,7 +9,7 @@ The rule was to keep the stronger sentence and fix the system, and to change a p
 |---|---|---|
 | C2 | Without a quorum, a pipeline fails within one timeout. | [Kept](bug-H2-H3-waits-and-deadlines.md), with bounded memory. |
 | C10 | An import always replaces, and overwrites no later write. | [Kept](bug-L11-backdated-job-writes.md): a job's write is no longer backdated. |
-| C13 | A slow reader or a deep pipeline delays only itself. | [Kept](bug-H14-H29-refusals-of-large-commands.md) for one slow reader. Several that together exceed the buffers still delay large commands, since memory is bounded. The purge throttle still delays other writes (K29). |
+| C13 | A slow reader or a deep pipeline delays only itself. | [Kept](bug-H14-H29-refusals-of-large-commands.md) for one slow reader. Several that together exceed the buffers still delay large commands: that is an open bug (H61), whose known fix was not built. The purge throttle still delays other writes (K29). |
 | C15 | A wrong sender hides reports for at most 5 minutes. | Kept. A record that is further ahead [refuses reports](bug-K11-future-timestamp.md) instead of hiding them. |
 
 ## The page changed

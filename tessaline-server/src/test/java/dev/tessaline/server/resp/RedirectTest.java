@@ -243,29 +243,51 @@ class RedirectTest {
     @Test
     void commandOnSeveralSlotsKeepsTheTargetOfEachRedirectedSlot() throws Exception {
         try (TestServer node = new TestServer(RespSettings.DEFAULT)) {
-            node.startServing(new TestClusterView(3));
-            List<String> keys = findLocalKeys(node);
-            Client writer = connectClusterClient(node, keys);
-            node.server.handOverClients(false);
-            node.stopClock();
-            Map<String, String> keysByTarget = new TreeMap<>();
-            Map<String, String> redirectsByKey = new HashMap<>();
-            for (String key : keys) {
-                String redirect = writer.runInline("SET " + key + " 1");
-                assertThat(redirect).startsWith("-MOVED ");
-                keysByTarget.put(redirect.substring(redirect.lastIndexOf(' ')), key);
-                redirectsByKey.put(key, redirect);
-            }
-            assertThat(keysByTarget).hasSize(2);
-            List<String> pair = List.copyOf(keysByTarget.values());
+            SplitRedirects split = redirectToTwoNodes(node);
 
-            assertThat(writer.runInline("MGET " + String.join(" ", pair)))
-                    .isEqualTo(redirectsByKey.get(pair.getFirst()));
+            assertThat(split.writer().runInline("MGET " + String.join(" ", split.pair())))
+                    .isEqualTo(split.redirectsByKey().get(split.pair().getFirst()));
 
-            for (String key : pair) {
-                assertThat(writer.runInline("SET " + key + " 2")).isEqualTo(redirectsByKey.get(key));
+            for (String key : split.pair()) {
+                assertThat(split.writer().runInline("SET " + key + " 2"))
+                        .isEqualTo(split.redirectsByKey().get(key));
             }
         }
+    }
+
+    /** Neither target can order the command after both earlier writes. */
+    @Test
+    @ExpectedToFail(
+            value = "the command follows the redirect of its first key only",
+            withExceptions = AssertionError.class)
+    void commandOnSlotsWithDifferentTargetsIsNotRedirected() throws Exception {
+        try (TestServer node = new TestServer(RespSettings.DEFAULT)) {
+            SplitRedirects split = redirectToTwoNodes(node);
+
+            assertThat(split.writer().runInline("DEL " + String.join(" ", split.pair())))
+                    .doesNotStartWith("-MOVED ");
+        }
+    }
+
+    /** The two keys of {@code pair} have redirects to different nodes. */
+    private record SplitRedirects(Client writer, List<String> pair, Map<String, String> redirectsByKey) {}
+
+    private SplitRedirects redirectToTwoNodes(TestServer node) throws Exception {
+        node.startServing(new TestClusterView(3));
+        List<String> keys = findLocalKeys(node);
+        Client writer = connectClusterClient(node, keys);
+        node.server.handOverClients(false);
+        node.stopClock();
+        Map<String, String> keysByTarget = new TreeMap<>();
+        Map<String, String> redirectsByKey = new HashMap<>();
+        for (String key : keys) {
+            String redirect = writer.runInline("SET " + key + " 1");
+            assertThat(redirect).startsWith("-MOVED ");
+            keysByTarget.put(redirect.substring(redirect.lastIndexOf(' ')), key);
+            redirectsByKey.put(key, redirect);
+        }
+        assertThat(keysByTarget).hasSize(2);
+        return new SplitRedirects(writer, List.copyOf(keysByTarget.values()), redirectsByKey);
     }
 
     @Test
@@ -472,8 +494,9 @@ class RedirectTest {
     }
 
     /** redis-py reloads its map when a command loses its connection. */
-    @Test
-    void cutOffNodeDisconnectsAFailingConnectionOfRedisPyWithFewKeys() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cutOffNodeDisconnectsAFailingConnectionOfRedisPyWithFewKeys(boolean hasPendingReply) throws Exception {
         try (TestServer node = new TestServer(RespSettings.DEFAULT)) {
             TestClusterView cluster = new TestClusterView(3);
             node.startServing(cluster);
@@ -492,9 +515,11 @@ class RedirectTest {
             node.runOnControlLoop(() -> cluster.setSlotReport(0, new SlotReport(0, List.of())));
             waitUntilRedirected(probe, "GET " + tag);
 
-            stranded.send("PING\r\nSET " + tag + " value\r\n");
+            stranded.send((hasPendingReply ? "PING\r\n" : "") + "SET " + tag + " value\r\n");
 
-            assertThat(stranded.readReply()).isEqualTo("+PONG");
+            if (hasPendingReply) {
+                assertThat(stranded.readReply()).isEqualTo("+PONG");
+            }
             assertThat(stranded.isClosedByServer()).isTrue();
             assertThat(plain.runInline("GET " + tag)).isEqualTo("$-1");
         }

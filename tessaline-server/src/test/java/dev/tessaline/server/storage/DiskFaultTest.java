@@ -59,6 +59,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.RocksDB;
 
@@ -160,6 +161,17 @@ class DiskFaultTest {
         Path table = TestFiles.findLargestFile(directory.resolve("records/tables"), suffix);
 
         TestFiles.truncate(table, Files.size(table) - 1);
+
+        assertRecordsAreQuarantined();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only a read or the scrub checks a block", withExceptions = AssertionError.class)
+    void reportsADamagedBlockThatNothingHasRead() throws IOException {
+        writeSmallAndLargeValuesToTables();
+        Path table = TestFiles.findLargestFile(directory.resolve("records/tables"), ".blob");
+
+        TestFiles.invertByte(table, Files.size(table) / 2);
 
         assertRecordsAreQuarantined();
     }

@@ -1,5 +1,6 @@
 package dev.tessaline.simulator.node;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +14,8 @@ import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.simulator.check.SingleClusterChecker;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.disk.SimulatedDisk;
@@ -20,6 +23,7 @@ import dev.tessaline.simulator.environment.NetworkRule;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +68,34 @@ class ClusterCreationTest {
         assertThat(node.getStopMessage()).contains("holds records");
         node.restartWithDisk(SimulatedDisk::wipe);
         cluster.runUntil("the emptied node is ready", node::isReady);
+    }
+
+    @Test
+    void joinerDropsTheRecordsOfAnotherCluster() {
+        cluster.initialize(3);
+        SimulatedNode joiner = cluster.getNodes().addNode("a2");
+        List<Key> keys = storeForeignRecords(joiner.getDisk());
+
+        joiner.start();
+        cluster.awaitSettled();
+
+        assertThat(keys).noneMatch(key -> joiner.getStoredValue(key) != null);
+    }
+
+    @Test
+    void rejectedFounderThatRestartsUnchangedDropsTheRecordsOfAnotherCluster() {
+        SimulatedNode founder = cluster.getNodes().addNode("c1");
+        List<Key> keys = storeForeignRecords(founder.getDisk());
+        founder.start();
+        startBlankNodes("a1", "b1");
+        cluster.runFor(Duration.ofSeconds(6));
+        initialize("a1", 3);
+        cluster.runUntil("the founder is rejected", () -> !founder.isRunning());
+
+        founder.start();
+        cluster.runUntil("the founder is ready", founder::isReady);
+
+        assertThat(keys).noneMatch(key -> founder.getStoredValue(key) != null);
     }
 
     @Test
@@ -333,6 +365,22 @@ class ClusterCreationTest {
         initiator.crash();
         initiator.getDisk().setFull(false);
         cluster.runFor(Duration.ofSeconds(10));
+    }
+
+    /** Leaves {@code disk} with records of another cluster and no metadata, and returns their keys. */
+    private static List<Key> storeForeignRecords(SimulatedDisk disk) {
+        SimulatedCluster otherCluster = SimulatedCluster.create(2, 3);
+        List<String> names =
+                IntStream.range(0, 20).mapToObj(index -> "foreign" + index).toList();
+        names.forEach(name -> otherCluster.set("a1", name));
+        otherCluster.runFor(Duration.ofSeconds(1));
+        List<Key> keys = names.stream().map(Key::of).toList();
+        for (Key key : keys) {
+            disk.mergeRecord(new KeyedValue(
+                    key, requireNonNull(otherCluster.getNode("a1").getStoredValue(key))));
+        }
+        disk.corruptMetadata();
+        return keys;
     }
 
     private void startBlankNodes(String... names) {
