@@ -13,7 +13,7 @@ and beside a lagging replica it served stale values for all its keys.
 |---|---|
 | Ends with the metadata's epoch, or with a later one in which nothing was logged, as after a crash in an opening | Intact |
 | Is of another data directory, by a random id that outlives rebuilds | The node does not start. |
-| Is missing | The records are corrupt. A rebuild would merge kept records, and on real processes 200 keys of another cluster spread that way. |
+| Is missing | The records are corrupt. Kept records of another cluster [can spread](bug-L67-founder-with-leftover-records.md). |
 | Anything else | The metadata counts as damaged: the records are kept, and do not vote. A log that is too short is corrupt, as before, unless it is from before a rebuild. |
 
 A mismatch of ids discards nothing, because the same wrong mounts can strike every rack.
@@ -28,6 +28,11 @@ CI found a second regression: the readable `EPOCHS` let `BadBlockCheck` take a w
 `writesTheFileOfEpochsAgainIfItIsDeleted` failed before.
 
 **Limit.** The first opening after an upgrade has nothing to compare. `ring.log` and `tables/` are still bound to each other only by positions.
+
+**Open, from a model's review; neither is reproduced or has a test.**
+
+- If every rack first starts this release without its volume, the volumes have no `EPOCHS` when they return, so each rack moves its only copy to `damaged/`.
+- A start with the records but without the metadata gives `EPOCHS` a new directory id. With the metadata back, the node takes its records for another node's. Taking the id from the file would mend that.
 
 **Cost.** Two syncs per start. A node with another node's volume needs an operator.
 
