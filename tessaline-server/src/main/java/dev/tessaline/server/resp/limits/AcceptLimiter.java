@@ -3,6 +3,7 @@ package dev.tessaline.server.resp.limits;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Stops a listener while it has too many open connections, so that further ones wait in the kernel without a descriptor. A
@@ -21,10 +22,15 @@ public final class AcceptLimiter extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         addOpenConnections(context, 1);
-        var _ = ((Channel) message)
-                .closeFuture()
-                .addListener(_ -> context.executor().execute(() -> addOpenConnections(context, -1)));
+        Channel channel = (Channel) message;
+        var _ = channel.closeFuture().addListener(_ -> releaseAfterSelect(context, channel));
         context.fireChannelRead(message);
+    }
+
+    /** A closed socket keeps its descriptor until its loop selects again. A scheduled task runs after that; a queued one may not. */
+    private void releaseAfterSelect(ChannelHandlerContext context, Channel channel) {
+        Runnable release = () -> context.executor().execute(() -> addOpenConnections(context, -1));
+        var _ = channel.eventLoop().schedule(release, 0, TimeUnit.NANOSECONDS);
     }
 
     private void addOpenConnections(ChannelHandlerContext context, int count) {
