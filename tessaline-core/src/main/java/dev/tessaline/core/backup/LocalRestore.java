@@ -30,9 +30,6 @@ public final class LocalRestore {
     /** A node that has loaded its ranges is idle while the others load theirs. */
     private static final Duration LOADED_IDLE_TIMEOUT = Duration.ofHours(1);
 
-    /** Precedes the backup id in the marker of a restore that is only prepared, so that the marker allows no load. */
-    private static final String PREPARED_PREFIX = "prepared:";
-
     private final PullContext context;
     private final RestoreMarker marker;
     private final DataPlaneBarrier barrier;
@@ -50,13 +47,14 @@ public final class LocalRestore {
     /** Returns the backup of the unfinished restore, if any. */
     public @Nullable String getBackupId() {
         String markedId = marker.getBackupId();
-        return markedId != null && isOnlyPrepared() ? markedId.substring(PREPARED_PREFIX.length()) : markedId;
+        return markedId != null && isOnlyPrepared()
+                ? markedId.substring(UnfinishedRestore.PREPARED_PREFIX.length())
+                : markedId;
     }
 
     /** Returns whether the unfinished restore has yet to {@link #begin} here. If that holds for every member, nothing was loaded. */
     public boolean isOnlyPrepared() {
-        String markedId = marker.getBackupId();
-        return markedId != null && markedId.startsWith(PREPARED_PREFIX);
+        return marker.isOnlyPrepared();
     }
 
     /** Returns the {@code initialPurgedRound} of the unfinished restore, or 0 if there is none. */
@@ -124,7 +122,8 @@ public final class LocalRestore {
      */
     public void prepare(String backupId, long initialPurgedRound, long number, Completion onDurable) {
         boolean begun = getBackupId() != null && !isOnlyPrepared();
-        setMarker(begun ? backupId : PREPARED_PREFIX + backupId, initialPurgedRound, number, onDurable);
+        setMarker(
+                begun ? backupId : UnfinishedRestore.PREPARED_PREFIX + backupId, initialPurgedRound, number, onDurable);
     }
 
     /** Begins the restore that follows the last one of which this node knows. */

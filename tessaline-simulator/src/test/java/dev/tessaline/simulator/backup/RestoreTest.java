@@ -159,6 +159,29 @@ class RestoreTest {
     }
 
     @Test
+    void aPreparedNodeRefusesAnotherBackupOnceItHasTakenOverLoadedRanges() {
+        cluster = SimulatedCluster.create(1, 4);
+        driver = new RestoreDriver(cluster, records);
+        cluster.runFor(Duration.ofSeconds(5));
+        for (SimulatedNode node : cluster.getNodes().getAllNodes()) {
+            LocalRestore restore = RestoreDriver.getRestore(node);
+            restore.prepare(RestoreDriver.BACKUP_ID, restore.getPurgedRound(), 1, _ -> {});
+        }
+        loadRanges("a1");
+        cluster.leave("a1");
+        cluster.awaitSettled();
+        cluster.getNode("a2").restart();
+        cluster.awaitSettled();
+
+        List<Exception> failures = new ArrayList<>();
+        LocalRestore restore = RestoreDriver.getRestore(cluster.getNode("a2"));
+        restore.prepare("other", restore.getPurgedRound(), 1, failures::add);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(failures).singleElement().asString().contains("the restore of backup backup is unfinished");
+    }
+
+    @Test
     void aSetIsRefusedUntilItCanSupersedeTheRecordOfTheBackup() {
         beginRestore(1, 3);
         long nowMillis = cluster.getNode("a1")

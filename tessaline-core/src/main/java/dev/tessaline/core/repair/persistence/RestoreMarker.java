@@ -111,6 +111,10 @@ public final class RestoreMarker {
         return restore == null ? null : restore.backupId();
     }
 
+    public boolean isOnlyPrepared() {
+        return restore != null && restore.isOnlyPrepared();
+    }
+
     /** Returns {@link UnfinishedRestore#initialPurgedRound}, or 0 if no restore is unfinished. */
     public long getInitialPurgedRound() {
         return restore == null ? 0 : restore.initialPurgedRound();
@@ -144,7 +148,8 @@ public final class RestoreMarker {
     }
 
     /**
-     * Records {@code newRestore}, unless it has ended or a restore is recorded already.
+     * Records {@code newRestore}, unless it has ended or a restore is recorded already. A prepared restore yields to one that has begun,
+     * since a transfer from that source may bring loaded records.
      *
      * @param sourceLoaded whether it comes from the source of a transfer that has loaded the transferred ranges
      */
@@ -161,6 +166,9 @@ public final class RestoreMarker {
             fence.refuseReads(complete ? RangeSet.EMPTY : RangeSet.ALL);
             beginListener.run();
             recordChange();
+        }
+        if (isOnlyPrepared() && !newRestore.isOnlyPrepared() && newNumber >= number) {
+            replaceBackupId(newRestore.backupId());
         }
         if (newNumber > number) {
             number = newNumber;

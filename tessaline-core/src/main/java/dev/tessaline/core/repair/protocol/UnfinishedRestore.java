@@ -10,8 +10,15 @@ import dev.tessaline.core.wire.WireWriter;
  * @param initialPurgedRound the highest purged round of the cluster when the restore began
  */
 public record UnfinishedRestore(String backupId, long initialPurgedRound) implements Encodable {
+    /** Precedes the backup id of a restore that is only prepared, so that its marker allows no load. */
+    public static final String PREPARED_PREFIX = "prepared:";
+
     public static UnfinishedRestore decode(WireReader reader) {
         return new UnfinishedRestore(reader.readString(), reader.readVarLong());
+    }
+
+    public boolean isOnlyPrepared() {
+        return backupId.startsWith(PREPARED_PREFIX);
     }
 
     @Override

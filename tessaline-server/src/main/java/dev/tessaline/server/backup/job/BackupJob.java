@@ -44,9 +44,9 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
     /** Creates a backup, which reuses the files of the latest one unless {@code full}. */
     public Manifest createBackup(BackupCluster cluster, Instant clusterTime, boolean full)
             throws IOException, InterruptedException {
-        // An id has whole seconds, and a restore must know which values had expired before the backup.
-        Instant startTime = clusterTime.plusNanos(999_999_999).truncatedTo(ChronoUnit.SECONDS);
-        Thread.sleep(Duration.between(clusterTime, startTime));
+        // A restore takes a value that expired within the second of the id for one that had expired before the backup.
+        Instant startTime = clusterTime.truncatedTo(ChronoUnit.SECONDS);
+        Thread.sleep(Duration.between(clusterTime, startTime.plusSeconds(1)));
         var repository = new Repository(store);
         var unfinishedBackups = new UnfinishedBackups(store, cluster, progress);
         List<String> interruptedIds = unfinishedBackups.discardInterruptedBackups();
@@ -156,7 +156,7 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
         var beginRequest =
                 new BackupRequest(BackupRequest.Kind.BEGIN_RESTORE, backup.id(), initialPurgedRound, endedNumber + 1);
         // Reports may arrive from here on. Until the backup is verified, the members allow no load, so another can
-        // replace it. The load phase sends beginRequest to each.
+        // replace it.
         boolean prepares =
                 summaries.stream().allMatch(summary -> summary.fencingWrites() && summary.restoreRunId() != null);
         var prepareRequest =
@@ -165,6 +165,12 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
         try {
             verifyOnNodes(cluster, backup);
         } catch (JobException failure) {
+            if (prepares) {
+                // Without the marker, a report would make the cluster refuse another backup as not empty.
+                throw new JobException(
+                        "%s%nA cluster with an unfinished restore refuses reads, SET and DEL until a restore completes, or until `tessaline backup abandon-restore`."
+                                .formatted(failure.getMessage()));
+            }
             var cancellation = new RestoreControl(cluster);
             if (findRestoringIds(summaries).isEmpty()
                     && fetchAllSummaries(cluster, cancellation::inspectMember).stream()
@@ -174,9 +180,36 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
             }
             throw failure;
         }
+        if (prepares) {
+            beginOnAllMembers(cluster, control, beginRequest);
+        }
         var phase = new LoadPhase(control, new TaskTemplate(Task.Kind.LOAD, location, backup), beginRequest);
         new PhaseRunner(cluster, phase, progress).runUntilDone("restoring");
         finishRestore(cluster, control, backup.id());
+    }
+
+    /** Repair spreads the records that one member loads, so every member must refuse other backups first. A member may be restarting. */
+    private void beginOnAllMembers(BackupCluster cluster, RestoreControl control, BackupRequest beginRequest)
+            throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        for (boolean firstAttempt = true; !control.isFinished(); firstAttempt = false) {
+            try {
+                fetchAllSummaries(cluster, member -> control.resumeRestore(member, beginRequest));
+                return;
+            } catch (IOException failure) {
+                if (System.nanoTime() - startNanos > PhaseRunner.PROGRESS_TIMEOUT.toNanos()) {
+                    throw failure;
+                }
+                if (firstAttempt) {
+                    progress.reportWarning("%s; waiting up to %d s for every node"
+                            .formatted(
+                                    Objects.requireNonNullElse(failure.getCause(), failure)
+                                            .getMessage(),
+                                    PhaseRunner.PROGRESS_TIMEOUT.toSeconds()));
+                }
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
     }
 
     /** Ends every unfinished restore, so that the keys that it has not loaded read as absent. Returns the backup ids. */

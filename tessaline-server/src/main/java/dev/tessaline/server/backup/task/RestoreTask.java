@@ -15,7 +15,6 @@ import dev.tessaline.server.backup.store.ConcurrentIo;
 import dev.tessaline.server.backup.store.ObjectStore;
 import dev.tessaline.server.resp.GlobPattern;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -59,10 +58,15 @@ record RestoreTask(Task task, TaskControl control, ObjectStore store) {
         return results.stream().reduce(KeyReplacer.Result.EMPTY, KeyReplacer.Result::add);
     }
 
-    /** The id may have the time of a wrong clock, so a value must also have expired by the cluster time {@code restoreStartMicros}. */
+    /**
+     * An id has whole seconds, so its backup may have begun up to a second later. The id may also have the time of a wrong clock, so a value must
+     * have expired by the cluster time {@code restoreStartMicros} too.
+     */
     static long getMaxSkippedExpiryMillis(String backupId, long restoreStartMicros) {
-        return Math.min(
-                FileNames.findStartTime(backupId).map(Instant::toEpochMilli).orElse(0L), restoreStartMicros / 1000);
+        long latestStartMillis = FileNames.findStartTime(backupId)
+                .map(time -> time.plusSeconds(1).toEpochMilli())
+                .orElse(0L);
+        return Math.min(latestStartMillis, restoreStartMicros / 1000);
     }
 
     /** A value without a report history that had expired by {@code startMillis} means the same as no record, which a purge would have left. */

@@ -32,7 +32,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class BackupJobTest {
@@ -67,18 +66,15 @@ class BackupJobTest {
     }
 
     @Test
-    void aBackupBeginsAtTheNextWholeSecondWhichItsIdStates() throws Exception {
+    void aBackupBeginsAtTheEndOfTheSecondThatItsIdStates() throws Exception {
         onPartWritten = () -> {};
         long startNanos = System.nanoTime();
 
-        assertThat(createBackup(Instant.ofEpochMilli(100_500)).id()).contains("-19700101T000141Z-");
+        assertThat(createBackup(Instant.ofEpochMilli(100_500)).id()).contains("-19700101T000140Z-");
         assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(500_000_000);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the command ends the restore if every node is still empty, so a later report blocks the next one",
-            withExceptions = AssertionError.class)
     void aRestoreStaysPreparedAfterItsVerificationFails() throws Exception {
         onPartWritten = () -> {};
         Manifest backup = createBackup(Instant.EPOCH);
@@ -87,7 +83,7 @@ class BackupJobTest {
                     job.restoreCluster(cluster, backup);
                     return backup;
                 }))
-                .hasMessageContaining("is damaged");
+                .hasMessageContainingAll("is damaged", "abandon-restore");
         assertThat(requestKinds)
                 .contains(BackupRequest.Kind.PREPARE_RESTORE)
                 .doesNotContain(BackupRequest.Kind.FINISH_RESTORE);

@@ -1,0 +1,154 @@
+package dev.tessaline.server.backup.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.backup.KeyReplacer;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.server.admin.Json;
+import dev.tessaline.server.backup.format.Manifest;
+import dev.tessaline.server.backup.format.PartSummary;
+import dev.tessaline.server.backup.format.PartWriter;
+import dev.tessaline.server.backup.store.DirectoryStore;
+import dev.tessaline.server.backup.store.StoreLocation;
+import dev.tessaline.server.backup.task.BackupRequest;
+import dev.tessaline.server.backup.task.MemberList;
+import dev.tessaline.server.backup.task.ReplicaSummary;
+import dev.tessaline.server.backup.task.Task;
+import dev.tessaline.server.backup.task.TaskStatus;
+import dev.tessaline.server.client.ClientSettings;
+import dev.tessaline.server.client.FakeNode;
+import dev.tessaline.server.client.NodeClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands around a restore of the whole cluster, on one fake member per rack. */
+@Timeout(60)
+class ClusterRestoreTest {
+    private static final String BACKUP_ID = "000001-19700101T000000Z-00000000";
+
+    @TempDir
+    private Path directory;
+
+    private final List<FakeNode> nodes = new CopyOnWriteArrayList<>();
+    private final Set<Integer> begunRacks = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> loadedRacks = ConcurrentHashMap.newKeySet();
+    private final List<Integer> begunCountsAtLoads = new CopyOnWriteArrayList<>();
+
+    /** While it is positive, the member of rack 0 fails its requests to begin. */
+    private final AtomicInteger beginFailureCount = new AtomicInteger();
+
+    private volatile String restoringId;
+    private volatile long runId;
+
+    @BeforeEach
+    void startNodes() throws IOException {
+        for (int index = 0; index < Member.RACK_COUNT; index++) {
+            int rack = index;
+            nodes.add(new FakeNode(command -> {
+                BackupRequest request = Json.decodeDocument(command.getLast(), BackupRequest.class);
+                return rack == 0
+                                && request.kind() == BackupRequest.Kind.BEGIN_RESTORE
+                                && beginFailureCount.getAndDecrement() > 0
+                        ? "-ERR the node is restarting"
+                        : Json.encodeDocument(answerRequest(rack, request));
+            }));
+        }
+    }
+
+    @AfterEach
+    void stopNodes() throws IOException {
+        for (FakeNode node : nodes) {
+            node.close();
+        }
+    }
+
+    @Test
+    void noMemberLoadsBeforeEveryMemberHasBegun() throws Exception {
+        beginFailureCount.set(2);
+
+        createJob().restoreCluster(connectCluster(), createManifest(BACKUP_ID, "2"));
+
+        assertThat(loadedRacks).containsExactlyInAnyOrder(0, 1, 2);
+        assertThat(begunCountsAtLoads).containsOnly(3);
+    }
+
+    private BackupJob createJob() {
+        return new BackupJob(
+                () -> new StoreLocation(directory.toString(), null),
+                new DirectoryStore(directory),
+                new JobProgress(_ -> {}));
+    }
+
+    private Manifest createManifest(String backupId, String clusterId) throws IOException {
+        PartSummary part = new PartWriter(
+                        new DirectoryStore(directory), backupId, "n0", TokenRange.ALL, List.of(), 1024)
+                .finish(Long.MAX_VALUE)
+                .summary();
+        return new Manifest(backupId, clusterId, "1970-01-01T00:00:00Z", 0, List.of(part));
+    }
+
+    private BackupCluster connectCluster() {
+        try (var seed = new NodeClient(nodes.getFirst().getAddress(), ClientSettings.DEFAULT)) {
+            return new BackupCluster(seed, address -> new NodeClient(address, ClientSettings.DEFAULT));
+        }
+    }
+
+    private Object answerRequest(int rack, BackupRequest request) {
+        switch (request.kind()) {
+            case LIST_MEMBERS -> {
+                return new MemberList(
+                        "1",
+                        IntStream.range(0, nodes.size())
+                                .mapToObj(index -> new MemberList.Row(
+                                        "n" + index,
+                                        index,
+                                        nodes.get(index).getAddress().toString(),
+                                        true))
+                                .toList());
+            }
+            case RUN_TASK -> {
+                if (request.task().kind() == Task.Kind.LOAD) {
+                    begunCountsAtLoads.add(begunRacks.size());
+                    loadedRacks.add(rack);
+                }
+                return new TaskStatus(0, 0, new TaskStatus.Result(null, List.of(), KeyReplacer.Result.EMPTY), null);
+            }
+            case PREPARE_RESTORE -> {
+                restoringId = request.backupId();
+                runId = request.runId();
+            }
+            case BEGIN_RESTORE -> begunRacks.add(rack);
+            default -> {}
+        }
+        List<TokenRange> loadedRanges = loadedRacks.contains(rack) ? List.of(TokenRange.ALL) : List.of();
+        return new ReplicaSummary(
+                "1",
+                true,
+                1,
+                1,
+                true,
+                List.of(TokenRange.ALL),
+                Set.of(),
+                restoringId,
+                0,
+                0,
+                loadedRanges,
+                loadedRanges,
+                loadedRanges,
+                runId,
+                0,
+                !begunRacks.contains(rack));
+    }
+}
