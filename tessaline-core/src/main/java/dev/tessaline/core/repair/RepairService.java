@@ -109,6 +109,17 @@ public final class RepairService {
                 rate::getBytesPerSecond);
     }
 
+    /** Runs {@code onDurable} once the purge bounds are on disk, and retries a failed write. Only they mark salvaged records after a restart. */
+    public void persistBounds(Runnable onDurable) {
+        copy.getBounds().save(failure -> {
+            if (failure == null) {
+                onDurable.run();
+            } else {
+                environment.loop().schedule(settings.polling().interval(), () -> persistBounds(onDurable));
+            }
+        });
+    }
+
     public RangeTransfer getRangeTransfer() {
         return transfers;
     }

@@ -77,7 +77,11 @@ public final class DiskSession implements RecordStore, MetadataStore {
 
     @Override
     public void write(MetadataBatch batch, Completion onDurable) {
-        mutations.submitMutation(() -> disk.writeMetadata(batch), onDurable);
+        if (disk.takeMetadataFailure(batch)) {
+            mutations.submitMutation(() -> {}, _ -> onDurable.onComplete(new StorageException("simulated I/O error")));
+        } else {
+            mutations.submitMutation(() -> disk.writeMetadata(batch), onDurable);
+        }
     }
 
     @Override

@@ -48,6 +48,7 @@ public final class SimulatedDisk {
     private int writeQueueCapacity = Integer.MAX_VALUE;
     private long capacityBytes = Long.MAX_VALUE;
     private double errorProbability;
+    private @Nullable String failingKeyPrefix;
     private long readRecordCount;
 
     private record ProofTime(Duration bootTime, Duration wallTime) {}
@@ -223,6 +224,21 @@ public final class SimulatedDisk {
     /** Makes each read and each mutation fail with {@code probability}. */
     public void setErrorProbability(double probability) {
         errorProbability = probability;
+    }
+
+    /** Makes the next metadata batch that puts a key with {@code keyPrefix} fail without effect. */
+    public void failNextMetadataWrite(String keyPrefix) {
+        failingKeyPrefix = keyPrefix;
+    }
+
+    /** Returns whether {@code batch} is the one that {@link #failNextMetadataWrite} has selected. */
+    boolean takeMetadataFailure(MetadataBatch batch) {
+        String keyPrefix = failingKeyPrefix;
+        if (keyPrefix == null || batch.getPuts().keySet().stream().noneMatch(key -> key.startsWith(keyPrefix))) {
+            return false;
+        }
+        failingKeyPrefix = null;
+        return true;
     }
 
     /** Returns whether the disk is not full, failing or slowed. */

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.simulator.client.SimulatedJob;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.disk.DiskImage;
@@ -41,6 +44,28 @@ class SalvagedCopyScenarioTest {
         assertThat(scenario.ownerA.getStoredValue(Key.of(KEY))).isNull();
         assertThat(scenario.ownerB.getStoredValue(Key.of(KEY))).isNull();
         scenario.healAndVerify();
+    }
+
+    @Test
+    void continuousRepairFetchesNoSalvagedRecordAfterAFailedFirstWriteAndACrash() {
+        SimulatedNode node = scenario.ownerC;
+        var foreign = new KeyedValue(Key.of(KEY), new VersionedValue(new Version(1, 1), new byte[1], 0));
+        scenario.network.drop(OwnershipScenario.matchRangeMessages(node));
+        node.restartWithDisk(disk -> {
+            disk.mergeRecord(foreign);
+            disk.corruptMetadata();
+            disk.failNextMetadataWrite("repair/v1/bounds/");
+        });
+        scenario.cluster.runUntil(
+                "the node has acknowledged the damage",
+                () -> node.getDisk().inspect().condition() == DiskCondition.INTACT);
+
+        node.restart();
+        scenario.cluster.runFor(LONG_WAIT.multipliedBy(2));
+
+        assertThat(node.getStoredValue(Key.of(KEY))).isNotNull();
+        assertThat(scenario.ownerA.getStoredValue(Key.of(KEY))).isNull();
+        assertThat(scenario.ownerB.getStoredValue(Key.of(KEY))).isNull();
     }
 
     @Test

@@ -154,7 +154,13 @@ public final class NodeServices {
         membership.start(local, seedSource);
         clusterTime.start();
         repair.start();
-        ownership.start(local, mode, relocated, salvagedRanges, clusterTime.getBootClockCheck(), onDurable);
+        ownership.start(
+                local,
+                mode,
+                relocated,
+                salvagedRanges,
+                clusterTime.getBootClockCheck(),
+                () -> repair.persistBounds(onDurable));
         readiness.start(local);
     }
 

@@ -249,17 +249,32 @@ public final class LocalCopy {
         rangesWithLoadedCursors = rangesWithLoadedCursors.subtract(ranges);
         salvagedRanges = salvagedRanges.subtract(ranges);
         cursors.removeCursorsOfAllPeers((_, covered) -> covered.intersect(ranges));
-        bounds.update(ranges, _ -> PurgeBounds.INITIAL);
+        // Unknown bounds keep salvaged records from continuous repair, so they must outlast those records.
+        bounds.update(ranges, local -> local.isUnknown() ? local : PurgeBounds.INITIAL);
         bounds.setCatchUpRound(ranges, Long.MAX_VALUE);
-        Completion step = Completions.joinAll(3, failure -> {
+        Completion onFinished = failure -> {
             pendingErasures.remove(ranges);
             feed.forgetLocalWrites(ranges);
             onDurable.onComplete(failure);
-        });
+        };
+        Completion step =
+                Completions.joinAll(3, continueWith(onFinished, () -> resetUnknownBounds(ranges, onFinished)));
         // Storage applies these in order, so a crash cannot leave a cursor that describes erased records.
         cursors.save(step);
         bounds.save(step);
         store.deleteRanges(ranges, step);
+    }
+
+    private void resetUnknownBounds(RangeSet erasedRanges, Completion onDurable) {
+        RangeSet unknownRanges = Intervals.findRanges(
+                Intervals.select(bounds.getSnapshot(), erasedRanges),
+                interval -> interval.value().isUnknown());
+        if (unknownRanges.isEmpty()) {
+            onDurable.onComplete(null);
+        } else {
+            bounds.update(unknownRanges, _ -> PurgeBounds.INITIAL);
+            bounds.save(onDurable);
+        }
     }
 
     private void abortWriters(RangeSet ranges) {
