@@ -52,7 +52,7 @@ record LogEpochHistory(
             ends.add(lastEnd);
         }
         long directoryId =
-                stored != null && stored.directoryId != null ? stored.directoryId : new SecureRandom().nextLong();
+                stored != null && stored.directoryId != null ? stored.directoryId : readOrCreateDirectoryId(directory);
         var history = new LogEpochHistory(
                 new SecureRandom().nextLong(),
                 List.copyOf(ends.subList(Math.max(0, ends.size() - MAX_EPOCH_COUNT), ends.size())),
@@ -74,7 +74,7 @@ record LogEpochHistory(
     /**
      * Throws if the records share no epoch with {@code metadata}. It must precede the opening of the records.
      *
-     * @throws CorruptionException for the metadata, if they are this node's from before a rebuild. They are then kept for a recovery.
+     * @throws CorruptionException for the metadata, if they are this node's from before a rebuild, or name no owner. They are then kept for a recovery.
      * @throws IOException if they are of another node, whose only copy they may be
      */
     static void checkRecordsNotForeign(DataDirectory directory, MetadataDatabase metadata) throws IOException {
@@ -82,11 +82,11 @@ record LogEpochHistory(
         EpochFile file = EpochFile.read(directory);
         if (stored == null
                 || stored.directoryId == null
-                || file.epochIds().isEmpty()
+                || (file.epochIds().isEmpty() && Files.notExists(directory.getLogFile()))
                 || !Collections.disjoint(file.epochIds(), stored.getEpochIds())) {
             return;
         }
-        if (file.directoryId() == stored.directoryId) {
+        if (file.epochIds().isEmpty() || file.directoryId() == stored.directoryId) {
             throw createMismatchError(directory);
         }
         throw new IOException(
@@ -94,7 +94,7 @@ record LogEpochHistory(
                         .formatted(directory.getRecordsDirectory(), directory.getMetadataDirectory()));
     }
 
-    /** Throws {@link CorruptionException} unless {@code metadata} and {@code records} were last written in one epoch. */
+    /** Throws {@link CorruptionException} for the metadata, unless it and {@code records} were last written in one epoch. */
     static void checkSameEpoch(DataDirectory directory, MetadataDatabase metadata, RecordDatabase records)
             throws IOException {
         LogEpochHistory stored = load(metadata);
@@ -102,10 +102,6 @@ record LogEpochHistory(
             return;
         }
         EpochFile file = EpochFile.read(directory);
-        if (file.epochIds().isEmpty()) {
-            // A rebuild merges the records that were kept, and these may be of another cluster.
-            throw new CorruptionException(EpochFile.getPath(directory), "the file is missing or names no epoch");
-        }
         if (!file.epochIds().contains(stored.epochId)
                 || (file.epochIds().getLast() != stored.epochId && records.getPosition() > file.startPosition())) {
             throw createMismatchError(directory);
@@ -144,6 +140,12 @@ record LogEpochHistory(
         List<ChangeCursor> ends = reader.readList(ChangeCursor::decode);
         return new LogEpochHistory(
                 reader.readLong(), ends, reader.getRemainingBytes() >= Long.BYTES ? reader.readLong() : null);
+    }
+
+    /** Prefers the id of the records, so that metadata that was only unmounted still recognizes them when it returns. */
+    private static long readOrCreateDirectoryId(DataDirectory directory) throws IOException {
+        EpochFile file = EpochFile.read(directory);
+        return file.epochIds().isEmpty() ? new SecureRandom().nextLong() : file.directoryId();
     }
 
     private static CorruptionException createMismatchError(DataDirectory directory) {

@@ -16,6 +16,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens metadata beside records that it does not describe, whose log is long enough to pass the check of positions. */
 class ForeignRecordsTest {
@@ -74,17 +76,40 @@ class ForeignRecordsTest {
     }
 
     @Test
-    void discardsRecordsThatOnlyAnEarlierReleaseHasOpened() throws IOException {
+    void distrustsRecordsThatOnlyAnEarlierReleaseHasOpened() throws IOException {
         writeRecords(data, FEW_RECORDS);
         writeRecords(other, MANY_RECORDS);
         Files.deleteIfExists(other.resolve("records/EPOCHS"));
 
         swapPart("records");
 
-        try (var store = new TestStore(data)) {
-            assertThat(store.getCondition()).isEqualTo(DiskCondition.CORRUPT);
-            assertThat(store.scanAll()).isEmpty();
+        assertRecordsAreSalvaged();
+    }
+
+    @Test
+    void keepsRecordsOfAnEarlierReleaseWhoseLogIsShorterThanTheMetadataKnows() throws IOException {
+        writeRecords(data, TestStore.createRecords(200, 2000, 100));
+        writeRecords(other, MANY_RECORDS);
+        Files.delete(other.resolve("records/EPOCHS"));
+
+        swapPart("records");
+
+        assertRecordsAreSalvaged();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void keepsItsRecordsAfterOpeningsWithoutItsMetadata(int openingCount) throws IOException {
+        writeRecords(data, MANY_RECORDS);
+        Files.createDirectories(other.resolve("metadata"));
+        swapPart("metadata");
+        for (int index = 0; index < openingCount; index++) {
+            writeRecords(data, FEW_RECORDS);
         }
+
+        swapPart("metadata");
+
+        assertRecordsAreSalvaged();
     }
 
     @Test
