@@ -13,8 +13,7 @@ and beside a lagging replica it served stale values for all its keys.
 |---|---|
 | Ends with the metadata's epoch, or with a later one in which nothing was logged, as after a crash in an opening | Intact |
 | Is of another data directory, by a random id that outlives rebuilds | The node does not start. |
-| Is missing | The records are corrupt. Kept records of another cluster [can spread](bug-L67-founder-with-leftover-records.md). |
-| Anything else | The metadata counts as damaged: the records are kept, and do not vote. A log that is too short is corrupt, as before, unless it is from before a rebuild. |
+| Anything else, or no file beside a log | The metadata counts as damaged: the records are kept, and do not vote. A log that is too short is corrupt, as before, unless it is from before a rebuild. |
 
 A mismatch of ids discards nothing, because the same wrong mounts can strike every rack.
 
@@ -29,10 +28,19 @@ CI found a second regression: the readable `EPOCHS` let `BadBlockCheck` take a w
 
 **Limit.** The first opening after an upgrade has nothing to compare. `ring.log` and `tables/` are still bound to each other only by positions.
 
-**Open, from a model's review; neither is reproduced or has a test.**
+**Two more regressions,** found by a model's review and then reproduced on three processes. No release has them.
 
-- If every rack first starts this release without its volume, the volumes have no `EPOCHS` when they return, so each rack moves its only copy to `damaged/`.
-- A start with the records but without the metadata gives `EPOCHS` a new directory id. With the metadata back, the node takes its records for another node's. Taking the id from the file would mend that.
+| Trigger | Effect | Fix |
+|---|---|---|
+| Every rack first starts this release without its volume, which then returns without `EPOCHS`. | Each rack moved its only copy to `damaged/`, and `recover` ended with none of 1,000 keys. | Such records are kept, however long their log is. Quarantining them had only avoided [a race](bug-L67-founder-with-leftover-records.md), which is fixed. |
+| A node starts once with its records but without its metadata. | That start gave `EPOCHS` a new directory id, so the node refused its own records when the metadata returned. | Metadata without a directory id takes the one in the file. |
+
+After the fixes `recover` returns all keys in both cases, and a single affected node rebuilds by itself. Two nodes can now share a directory id, if a blank one starts on the other's volume.
+If they later swap volumes, they keep those records without voting, instead of refusing to start.
+`distrustsRecordsThatOnlyAnEarlierReleaseHasOpened`, `keepsRecordsOfAnEarlierReleaseWhoseLogIsShorterThanTheMetadataKnows` and `keepsItsRecordsAfterOpeningsWithoutItsMetadata` failed before.
+
+**Truncated metadata, a refuted lead.** 24 cases on real processes cut the write-ahead log or the MANIFEST to 0%, 50% or 98%, with the node stopped or running, with or without its restart proof, and with a current or an old `MARKER`.
+Every next start was STALE. A running node does not notice the truncation; it has that state in memory. Without a proof, a loss of only the writes since the last `MARKER` is an old disk, which catches up from both witnesses.
 
 **Cost.** Two syncs per start. A node with another node's volume needs an operator.
 
