@@ -9,6 +9,8 @@
 **Fix.** A process that began as JOINING also replaces a JOINING predecessor once it is NORMAL. The conditions of the removal are unchanged. A process that began as NORMAL does nothing, since its `replace` setting may be left over.
 
 **What remains.** If the new node restarts between the end of its join and the removal, `status` shows the old one as DOWN, and `remove` ends that.
+`ReplacementTest.deadJoiningPredecessorIsRemovedAfterItsReplacementRestarts` is expected to fail. The restarted node sees what a NORMAL node with a leftover setting sees when a
+new node of that name joins to replace it, and a wrong guess would make that node depart. Telling them apart needs the predecessor's id on disk, which is not worth a new format.
 
 **Cost.** None.
 

@@ -269,6 +269,18 @@ class AvailabilityTest {
         assertThat(checkStop(mixed, List.of("c1")).safe()).isFalse();
     }
 
+    @Test
+    @ExpectedToFail(value = "an earlier release has no probe of its links", withExceptions = AssertionError.class)
+    void stopIsUnsafeBesideANewlyCutLinkOfIdleOldMembers() {
+        SimulatedCluster mixed = createClusterWithUpgradedA1(3);
+        mixed.getNetwork()
+                .drop(packet -> packet.lane() != Lane.DATAGRAM
+                        && packet.involvesHost(mixed.getNode("b1").getHost())
+                        && packet.involvesHost(mixed.getNode("c1").getHost()));
+
+        assertThat(checkStop(mixed, List.of("a1")).safe()).isFalse();
+    }
+
     private static StopCheck checkStop(SimulatedCluster target, List<String> names) {
         return target.runCommand(
                 "check-stop", callback -> target.getNode("a1").getAdmin().checkStop(names, callback::onSuccess));

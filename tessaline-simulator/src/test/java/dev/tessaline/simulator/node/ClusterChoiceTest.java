@@ -80,6 +80,33 @@ class ClusterChoiceTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a single seed of another cluster looks like a single right seed",
+            withExceptions = AssertionError.class)
+    void singleSeedOfAnotherClusterIsNotTrusted() {
+        createClusters("", "");
+        SimulatedNode joiner = startJoiner("", "c2");
+        cluster.runFor(Duration.ofSeconds(6));
+
+        assertThat(joiner.isMember()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "nodes with seeds of their own have no sign of the first cluster",
+            withExceptions = AssertionError.class)
+    void nodesWithSeedsOfTheirOwnFoundNoSecondCluster() {
+        createCluster("", "a1", "b1", "c1");
+        List<SimulatedNode> founders = startBlankNodes(List.of("a2", "b2", "c2"), "a2", "b2", "c2");
+        cluster.runFor(Duration.ofSeconds(1));
+
+        initialize(founders.getFirst());
+        cluster.runFor(Duration.ofSeconds(6));
+
+        assertThat(founders).noneMatch(SimulatedNode::isMember);
+    }
+
+    @Test
     void seedOfAnotherClusterIsNotTrustedBesideABlankSeed() {
         createClusters("", "");
         SimulatedNode blankSeed = cluster.getNodes().addNode("b3");

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterCreationTest {
     private static final Set<Integer> RESERVE_TYPES = Set.of(12, 13);
@@ -202,6 +203,20 @@ class ClusterCreationTest {
                 "recover", callback -> cluster.getNode("a1").getAdmin().recoverUnavailableRanges(callback::onSuccess));
 
         cluster.verifyFinalState();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a founder that restarts blank looks like one that has lost its disk",
+            withExceptions = AssertionError.class)
+    void clusterWhoseFoundersOfTwoRacksRestartedFirstServesWithoutAnOperator() {
+        startBlankNodes("a1", "b1", "c1");
+        initialize("a1", 3);
+        cluster.runUntil("a1 has created the cluster", cluster.getNode("a1")::isMember);
+        Stream.of("b1", "c1").map(cluster::getNode).forEach(SimulatedNode::restart);
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(cluster.get("a1", "vehicle").isSuccessful()).isTrue();
     }
 
     @Test

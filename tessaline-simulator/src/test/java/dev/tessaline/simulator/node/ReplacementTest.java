@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplacementTest {
     private SimulatedCluster cluster = SimulatedCluster.create(1, 9);
@@ -113,6 +114,28 @@ class ReplacementTest {
         assertThat(getState(predecessorName)).isEqualTo(NodeState.REMOVED);
         assertThat(listSets(successorName)).isEqualTo(expectedSets);
         cluster.verifyFinalState();
+    }
+
+    /** The successor's id is the lower one, so it finishes its join while its predecessor is still a member. */
+    @Test
+    @ExpectedToFail(
+            value = "a process that starts as NORMAL takes its replace setting for a leftover",
+            withExceptions = AssertionError.class)
+    void deadJoiningPredecessorIsRemovedAfterItsReplacementRestarts() {
+        NetworkRule blockedStreams = cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
+        SimulatedNode predecessor = cluster.join("a4");
+        cluster.runFor(Duration.ofSeconds(5));
+        predecessor.retire();
+        blockedStreams.remove();
+        cluster.runFor(Duration.ofSeconds(15));
+        SimulatedNode spare = startReplacement("a5", "a4");
+        cluster.runUntil(
+                "a5 is NORMAL", () -> spare.isMember() && spare.getMember().state() == NodeState.NORMAL);
+
+        spare.restart();
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(getState("a4")).isEqualTo(NodeState.REMOVED);
     }
 
     @Test
@@ -376,14 +399,18 @@ class ReplacementTest {
         assertThat(getState("a2")).isEqualTo(NodeState.NORMAL);
     }
 
-    @Test
-    void replacementAwaitsItsOwnCancelAfterThatOfThePredecessor() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void replacementAwaitsItsOwnCancelAfterThatOfThePredecessor(boolean replacementRestarts) {
         RangeSet expectedRanges = getTargetRanges("a2");
         NetworkRule blockedStreams = cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
-        startReplacement("a4", "a2");
+        SimulatedNode spare = startReplacement("a4", "a2");
         awaitState("a2", NodeState.LEAVING);
         cluster.runFor(Duration.ofSeconds(3));
         cancelMove("a2");
+        if (replacementRestarts) {
+            spare.restart();
+        }
         cluster.runFor(Duration.ofSeconds(3));
         blockedStreams.remove();
         cluster.runFor(Duration.ofSeconds(30));
@@ -391,6 +418,8 @@ class ReplacementTest {
         assertThat(getState("a4")).isEqualTo(NodeState.JOINING);
         assertThat(getTargetRanges("a2")).isEqualTo(expectedRanges);
         assertThat(cluster.getNode("a2").isReady()).isTrue();
+        assertThat(spare.getNode().getHealth().findProblems())
+                .anyMatch(problem -> String.valueOf(problem.advice()).contains("tessaline cancel --host a4:"));
 
         cancelMove("a4");
         cluster.verifyFinalState();
