@@ -3,6 +3,7 @@ package dev.tessaline.simulator.check;
 import dev.tessaline.core.ownership.descriptor.ProcessRef;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
@@ -19,6 +20,7 @@ final class DurableWriteChecker {
         long pendingCount = votesUnchanged
                 ? votes.stream()
                         .filter(vote -> isUndisputedPending(nodes, votes, vote))
+                        .filter(vote -> !isOwnerDepartedWithoutWrite(nodes, holders, vote))
                         .count()
                 : 0;
         long replicaCount = Member.RACK_COUNT + pendingCount;
@@ -51,6 +53,17 @@ final class DurableWriteChecker {
                         || holders.stream().anyMatch(holder -> holder.getId().equals(pending.node())));
     }
 
+    /** The rack of {@code pending} then counts as one replica. A departed owner among {@code holders} remains a replica too. */
+    private static boolean isOwnerDepartedWithoutWrite(NodeRegistry nodes, List<SimulatedNode> holders, Vote pending) {
+        NodeId owner = pending.getEntry().owner();
+        return isDeparted(nodes, owner)
+                && holders.stream().noneMatch(holder -> holder.getId().equals(owner));
+    }
+
+    private static boolean isDeparted(NodeRegistry nodes, NodeId id) {
+        return nodes.getRunningMembers().stream().anyMatch(node -> node.isKnownDeparted(id));
+    }
+
     private static boolean isUndisputedPending(NodeRegistry nodes, List<Vote> votes, Vote candidate) {
         int rack = candidate.node().getRack();
         return candidate.state().role() == Role.PENDING
@@ -60,6 +73,6 @@ final class DurableWriteChecker {
                 && votes.stream()
                         .anyMatch(vote ->
                                 vote.nodeId().equals(candidate.getEntry().owner()))
-                && nodes.getRunningMembers().stream().noneMatch(node -> node.isKnownDeparted(candidate.nodeId()));
+                && !isDeparted(nodes, candidate.nodeId());
     }
 }

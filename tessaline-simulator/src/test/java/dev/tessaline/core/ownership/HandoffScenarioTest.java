@@ -13,6 +13,7 @@ import static dev.tessaline.core.ownership.OwnershipScenario.matchTransferReques
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ownership.message.RangeRequest;
 import dev.tessaline.core.ownership.persistence.Stage;
 import dev.tessaline.core.ownership.settings.OwnershipSettings;
@@ -335,6 +336,37 @@ class HandoffScenarioTest {
         scenario.writeKey(scenario.ownerB);
 
         receiver.start();
+    }
+
+    /** The owner does not learn of its removal, so it can still grant the range to a receiver that lacks the write. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writeBesideARemovedRunningOwnerIsReadWithoutOneOfItsTwoHolders(boolean handoffFinishes) {
+        NetworkRule stall = stallTransfer();
+        cluster.runFor(Duration.ofSeconds(1));
+        NetworkRule partition = cluster.partition(owner.getName(), receiver.getName());
+        cluster.remove(scenario.ownerB.getName(), owner.getName());
+        cluster.runFor(Duration.ofSeconds(1));
+
+        int valueId = scenario.writeKey(scenario.ownerB);
+
+        assertThat(isVoting(owner)).isTrue();
+        assertThat(receiver.getState(TOKEN).role()).isEqualTo(Role.PENDING);
+        assertThat(List.of(owner, receiver))
+                .extracting(node -> node.getStoredValue(Key.of(KEY)))
+                .doesNotContain(scenario.ownerB.getStoredValue(Key.of(KEY)));
+        stall.remove();
+        if (handoffFinishes) {
+            scenario.awaitVoting(receiver);
+        } else {
+            owner.crash();
+            owner.retire();
+        }
+        partition.remove();
+        cluster.awaitSettled();
+        scenario.ownerB.crash();
+        scenario.assertReadable(receiver, Map.of(KEY, valueId));
+        scenario.ownerB.start();
     }
 
     @ParameterizedTest
