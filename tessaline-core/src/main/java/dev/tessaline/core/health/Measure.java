@@ -30,7 +30,9 @@ public enum Measure {
     /** The completed share of the node's join, leave or catch-up. */
     MOVED_MILLIONTHS(16),
     MOVED_BYTES(17),
-    MOVE_SECONDS_LEFT(18);
+    MOVE_SECONDS_LEFT(18),
+    /** 1 if the process started on a blank, corrupt or outdated data directory, and otherwise 0. */
+    STARTED_STALE(19);
 
     private final int wireId;
 

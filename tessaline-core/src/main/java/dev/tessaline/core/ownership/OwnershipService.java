@@ -146,6 +146,7 @@ public final class OwnershipService {
                 new ProcessRef(local.id(), local.processId()),
                 local.rack(),
                 relocated,
+                mode == StartMode.STALE,
                 environment.clock().getTimeNanos());
         RangeTable table = new RangeTable(context);
         RangeCommitter committer = new RangeCommitter(context, table, metadataStore, barrier, publishedRanges);
@@ -242,7 +243,7 @@ public final class OwnershipService {
 
     /**
      * Accepts data loss for {@code ranges}: where this node is the target and its rack gets no voting owner otherwise, it
-     * merges every retained copy and becomes the owner. The request does not survive a restart.
+     * merges every retained copy and becomes the owner. The request does not survive a restart, or the loss of a copy.
      *
      * @return the part of {@code ranges} that this node is the target of
      */
@@ -251,7 +252,7 @@ public final class OwnershipService {
             return RangeSet.EMPTY;
         }
         RangeSet targetRanges = ranges.intersect(clusterView.getTokenMap().getTargetRanges(components.local()));
-        components.table().updateRanges(targetRanges, range -> range.getWork().recoveryRequested = true);
+        components.table().updateRanges(targetRanges, range -> range.getWork().requestRecovery());
         components.committer().requestCycle();
         return targetRanges;
     }

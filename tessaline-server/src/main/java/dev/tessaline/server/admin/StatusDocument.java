@@ -66,6 +66,7 @@ public record StatusDocument(
     /**
      * One member.
      *
+     * @param startedStale whether its process started on a blank, corrupt or outdated data directory; null if it did not say
      * @param ownership the fraction of all keys that it should hold
      * @param groups the indexes of its token sets; null with independent tokens
      * @param notVoting whether some range lacks a working replica because of it
@@ -79,6 +80,7 @@ public record StatusDocument(
             NodeState state,
             Liveness liveness,
             long generation,
+            @Nullable Boolean startedStale,
             double ownership,
             @Nullable List<Integer> groups,
             boolean ready,
@@ -193,6 +195,7 @@ public record StatusDocument(
         MoveProgress progress = MoveProgress.of(status.getHealth());
         Member member = status.member();
         MemberReport report = status.report();
+        Long startedStale = status.getHealth().findMeasure(Measure.STARTED_STALE);
         return new NodeRow(
                 member.name(),
                 status.rackName(),
@@ -200,6 +203,7 @@ public record StatusDocument(
                 member.state(),
                 Liveness.of(status.up()),
                 member.generation(),
+                startedStale == null ? null : startedStale != 0,
                 status.ownership(),
                 member.tokens() instanceof TokenSets sets ? sets.indexes() : null,
                 report != null && report.ready(),

@@ -54,7 +54,7 @@ final class RecoverCommand extends ClientCommand {
             scope.requestRecovery();
         }
         RecoveryMonitor monitor =
-                new RecoveryMonitor(scope == null ? () -> {} : scope::requestRecovery, waiter.getElapsedTime());
+                new RecoveryMonitor(scope == null ? () -> {} : scope::requestRecovery, status, waiter.getElapsedTime());
         waiter.waitUntilDone(() -> {
             if (scope != null) {
                 scope.dropAvailableRanges();

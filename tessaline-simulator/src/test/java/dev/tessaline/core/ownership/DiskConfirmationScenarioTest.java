@@ -23,7 +23,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reboots while another replica is down, and the ways in which an operator ends the wait. */
 class DiskConfirmationScenarioTest {
@@ -134,9 +133,6 @@ class DiskConfirmationScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a recovery merges the copies that exist when it ends",
-            withExceptions = AssertionError.class)
     void recoveryWaitsForASourceThatRestartsWithoutItsVolume() {
         OwnershipScenario scenario = new OwnershipScenario(3);
         scenario.writeKeys(scenario.ownerC);

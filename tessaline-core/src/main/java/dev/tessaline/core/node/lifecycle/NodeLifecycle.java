@@ -1,5 +1,6 @@
 package dev.tessaline.core.node.lifecycle;
 
+import dev.tessaline.core.health.Measure;
 import dev.tessaline.core.liveness.MembershipService;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.node.context.ControlContext;
@@ -253,6 +254,7 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
                                     local.state(),
                                     local.generation(),
                                     mode));
+            services.getHealth().addMeasure(Measure.STARTED_STALE, () -> mode == StartMode.STALE ? 1 : 0);
             DuplicateResolver duplicates = new DuplicateResolver(context, services, local, this::rejectSettings);
             services.start(
                     local,

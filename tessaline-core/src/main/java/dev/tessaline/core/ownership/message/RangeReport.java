@@ -15,26 +15,35 @@ import dev.tessaline.core.wire.WireWriter;
  * @param accepted in a reply to a Record request, whether the entry or claim was accepted
  * @param storing whether the process can store more records; always true below feature level 3
  * @param deferring whether the process is the range's target and asks the owner not to start the handoff yet; never below level 3
+ * @param startedStale whether the process started on a blank, corrupt or outdated data directory; never below level 4
  */
 public record RangeReport(
-        ProcessRef process, RangeRecord record, boolean voting, boolean accepted, boolean storing, boolean deferring)
+        ProcessRef process,
+        RangeRecord record,
+        boolean voting,
+        boolean accepted,
+        boolean storing,
+        boolean deferring,
+        boolean startedStale)
         implements Encodable {
     private static final int ACCEPTED_FLAG = 1;
     private static final int NOT_STORING_FLAG = 2;
     private static final int DEFERRING_FLAG = 4;
+    private static final int STARTED_STALE_FLAG = 8;
 
     static RangeReport decode(WireReader reader) {
         ProcessRef process = ProcessRef.decode(reader);
         RangeRecord record = RangeRecord.decode(reader);
         boolean voting = reader.readBoolean();
-        int flags = reader.readVarInt(ACCEPTED_FLAG | NOT_STORING_FLAG | DEFERRING_FLAG);
+        int flags = reader.readVarInt(ACCEPTED_FLAG | NOT_STORING_FLAG | DEFERRING_FLAG | STARTED_STALE_FLAG);
         return new RangeReport(
                 process,
                 record,
                 voting,
                 (flags & ACCEPTED_FLAG) != 0,
                 (flags & NOT_STORING_FLAG) == 0,
-                (flags & DEFERRING_FLAG) != 0);
+                (flags & DEFERRING_FLAG) != 0,
+                (flags & STARTED_STALE_FLAG) != 0);
     }
 
     public Stage getStage() {
@@ -58,7 +67,9 @@ public record RangeReport(
         process.encode(writer);
         record.encode(writer);
         writer.writeBoolean(voting);
-        writer.writeByte(
-                (accepted ? ACCEPTED_FLAG : 0) | (storing ? 0 : NOT_STORING_FLAG) | (deferring ? DEFERRING_FLAG : 0));
+        writer.writeByte((accepted ? ACCEPTED_FLAG : 0)
+                | (storing ? 0 : NOT_STORING_FLAG)
+                | (deferring ? DEFERRING_FLAG : 0)
+                | (startedStale ? STARTED_STALE_FLAG : 0));
     }
 }

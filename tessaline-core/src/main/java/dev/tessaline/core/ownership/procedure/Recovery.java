@@ -1,6 +1,7 @@
 package dev.tessaline.core.ownership.procedure;
 
 import dev.tessaline.core.ownership.descriptor.Claim;
+import dev.tessaline.core.ownership.descriptor.ProcessRef;
 import dev.tessaline.core.ownership.message.RangeReport;
 import dev.tessaline.core.ownership.message.RangeRequest;
 import dev.tessaline.core.ownership.peer.CopyCensus;
@@ -20,12 +21,15 @@ import dev.tessaline.core.ring.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A takeover without two witnesses, for a range that lost two racks. Only an operator starts it, because writes that
  * were on the lost replicas alone are gone, and an old copy can bring back deleted keys. The target keeps its own copy
- * and merges every other that a member retains, whatever that node's role.
+ * and merges every other that a member retains, whatever that node's role. The operator has accepted only the losses that
+ * preceded the request, so the recovery stops if a copy is lost later.
  */
 final class Recovery implements RangeProcedure {
     /** The number of nodes per rack, clockwise, that are asked besides those of the census. A copy can move only to one of them. */
@@ -41,7 +45,8 @@ final class Recovery implements RangeProcedure {
     private final Takeover takeover;
     private final CopyCensus census;
 
-    private record CopySearch(List<NodeId> copyHolders, List<NodeId> missingNodes) {}
+    /** @param lostSources the nodes that have restarted without the copy that an earlier search found */
+    private record CopySearch(List<NodeId> copyHolders, List<NodeId> missingNodes, List<NodeId> lostSources) {}
 
     Recovery(
             OwnershipContext context,
@@ -64,7 +69,7 @@ final class Recovery implements RangeProcedure {
         if (work.takeover instanceof TakeoverState.Recovering(Claim claim, boolean mergedOnce)) {
             mergeCopies(range, claim, mergedOnce);
         } else if (work.recoveryRequested) {
-            work.recoveryRequested = range.isLocalTarget() && !hasVotingOwner(range);
+            work.recoveryRequested = range.isLocalTarget() && !hasVotingOwner(range) && !hasVotingWitnesses(range);
             if (work.recoveryRequested) {
                 startRecoveryIfStuck(range);
             }
@@ -76,10 +81,20 @@ final class Recovery implements RangeProcedure {
         return !range.isFenced() && (range.isVoting() || (owner != null && owner.voting()));
     }
 
+    /** The range then serves again, and the procedures that lose nothing can rebuild this rack. */
+    private boolean hasVotingWitnesses(LocalRange range) {
+        return context.getWitnessRacks().stream().allMatch(rack -> {
+            RangeReport owner = locator.askOwner(range, rack, new RangeRequest.Poll());
+            return owner != null && owner.voting() && !range.getDescriptor().isFenced(rack);
+        });
+    }
+
     /** Gives the procedures that lose nothing the time to start, and never interrupts their transfers. */
     private void startRecoveryIfStuck(LocalRange range) {
         RangeWork work = range.getWork();
-        searchForCopies(range, new RangeRequest.Poll());
+        if (stopIfSourceIsLost(range, searchForCopies(range, new RangeRequest.Poll()))) {
+            return;
+        }
         Duration delay = context.settings().witnessTimeout().multipliedBy(2);
         if (work.pulls.stream().anyMatch(puller::isProgressing)) {
             work.resetTimeout(RangeWork.Timeout.RECOVERY_DELAY);
@@ -97,6 +112,9 @@ final class Recovery implements RangeProcedure {
     private void mergeCopies(LocalRange range, Claim claim, boolean mergedOnce) {
         RangeWork work = range.getWork();
         CopySearch search = searchForCopies(range, new RangeRequest.RecordClaim(claim));
+        if (stopIfSourceIsLost(range, search)) {
+            return;
+        }
         search.missingNodes().addAll(census.pollMissingMembers());
         List<SnapshotPull> pulls = work.getPulls(MoveKind.RECOVERY);
         if (!search.missingNodes().isEmpty()) {
@@ -121,6 +139,24 @@ final class Recovery implements RangeProcedure {
         }
     }
 
+    /** Forgets the request and the recovery, as a restart does. The claim stays open until a takeover or a recovery closes it. */
+    private boolean stopIfSourceIsLost(LocalRange range, CopySearch search) {
+        if (search.lostSources().isEmpty()) {
+            return false;
+        }
+        context.events()
+                .recordEvent(
+                        OwnershipEvent.RECOVERY_STOPPED, search.lostSources().getFirst());
+        RangeWork work = range.getWork();
+        work.recoveryRequested = false;
+        work.resetTimeout(RangeWork.Timeout.RECOVERY_DELAY);
+        if (work.takeover instanceof TakeoverState.Recovering) {
+            work.resetTakeover(TakeoverState.Unclaimed.IDLE);
+        }
+        range.dirty = true;
+        return true;
+    }
+
     /**
      * The second pass transfers only differences. It restores the records that a later copy's higher purged round has erased, and its
      * new search finds a copy that moved within its rack during the first.
@@ -140,23 +176,41 @@ final class Recovery implements RangeProcedure {
     }
 
     private CopySearch searchForCopies(LocalRange range, RangeRequest request) {
-        CopySearch search = new CopySearch(new ArrayList<>(), new ArrayList<>());
+        CopySearch search = new CopySearch(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        Map<NodeId, ProcessRef> sources = range.getWork().recoverySources;
         for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
             Set<NodeId> candidates = locator.listCandidates(range, rack, SEARCHED_NODES_PER_RACK);
             candidates.addAll(census.listHolders(range.getTokens(), rack));
+            candidates.addAll(sources.keySet());
             for (NodeId node : candidates) {
                 RangeReport report = client.askPeer(range, node, rack, request);
-                if (report != null && report.record().holdsData()) {
+                if (report != null && hasLostCopy(sources.get(node), report)) {
+                    search.lostSources().add(node);
+                } else if (report != null && report.record().holdsData()) {
+                    sources.put(node, report.process());
                     // Voting copies go first, since merging a copy with a higher purged round erases what was merged
                     // before.
                     search.copyHolders()
                             .add(report.voting() ? 0 : search.copyHolders().size(), node);
-                } else if (report == null && context.findPeer(node) != null && !context.isInOtherRack(node, rack)) {
+                } else if (report != null) {
+                    sources.remove(node);
+                } else if (context.findPeer(node) != null && !context.isInOtherRack(node, rack)) {
                     // A member that is DOWN may hold the only copy. Only an operator's removal ends the wait for it.
                     search.missingNodes().add(node);
                 }
             }
         }
         return search;
+    }
+
+    /**
+     * A process deletes its copy only once its rack has another. A node that has lost only its records still reports a copy.
+     *
+     * @param holder the process of the same node that last reported a copy, if any
+     */
+    private static boolean hasLostCopy(@Nullable ProcessRef holder, RangeReport report) {
+        return holder != null
+                && !holder.equals(report.process())
+                && (report.startedStale() || !report.record().holdsData());
     }
 }

@@ -192,7 +192,13 @@ public final class LocalRange {
         boolean flagsSupported = context.localProcess().isActive(FeatureLevel.LEVEL_3);
         boolean storing = context.store().isStoring() || !flagsSupported;
         return new RangeReport(
-                context.process(), record, voting, accepted, storing, flagsSupported && isDeferringHandoff());
+                context.process(),
+                record,
+                voting,
+                accepted,
+                storing,
+                flagsSupported && isDeferringHandoff(),
+                context.startedStale() && context.localProcess().isActive(FeatureLevel.LEVEL_4));
     }
 
     /** Returns whether this target has yet to admit the handoff of the range. */

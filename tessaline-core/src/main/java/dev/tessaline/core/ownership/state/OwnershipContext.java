@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The identity of the local process and the services that all ownership procedures use.
  *
  * @param relocated whether an earlier process of this node had another address, and so may still be running
+ * @param startedStale whether this process started on a blank, corrupt or outdated data directory
  */
 public record OwnershipContext(
         OwnershipSettings settings,
@@ -29,6 +30,7 @@ public record OwnershipContext(
         ProcessRef process,
         int rack,
         boolean relocated,
+        boolean startedStale,
         long startNanos) {
     /** Returns the time since the service started, which is never negative. */
     public long getUptimeNanos() {

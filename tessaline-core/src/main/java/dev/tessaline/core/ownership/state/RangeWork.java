@@ -1,5 +1,6 @@
 package dev.tessaline.core.ownership.state;
 
+import dev.tessaline.core.ownership.descriptor.ProcessRef;
 import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ownership.status.WaitCause;
 import dev.tessaline.core.ring.NodeId;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The volatile progress of the procedures that run on one range. It exists only while the range waits for something. */
@@ -43,6 +45,9 @@ public final class RangeWork {
 
     public boolean recoveryRequested;
 
+    /** The processes that have reported a copy of the range since the latest request for a recovery. */
+    public final Map<NodeId, ProcessRef> recoverySources = new TreeMap<>();
+
     private final Map<Timeout, Long> deadlinesNanos = new EnumMap<>(Timeout.class);
     private @Nullable Wait previousWait;
     private @Nullable Wait wait;
@@ -60,6 +65,7 @@ public final class RangeWork {
         aborts = other.aborts;
         copyPrepared = other.copyPrepared;
         recoveryRequested = other.recoveryRequested;
+        recoverySources.putAll(other.recoverySources);
 
         deadlinesNanos.putAll(other.deadlinesNanos);
         wait = other.wait;
@@ -91,6 +97,13 @@ public final class RangeWork {
             long causeStartNanos = previousWait.cause == cause ? previousWait.causeStartNanos : nowNanos;
             wait = new Wait(kind, cause, peer, previousWait.kindStartNanos, causeStartNanos);
         }
+    }
+
+    /** Accepts the losses so far, and drops the replies that may predate them. */
+    public void requestRecovery() {
+        recoveryRequested = true;
+        recoverySources.clear();
+        calls.clear();
     }
 
     public void recordAbortedHandoff() {
