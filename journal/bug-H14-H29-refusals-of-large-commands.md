@@ -9,7 +9,7 @@
 | A client that read 160 KB/s was closed as stalled after 5 s. | Progress was a write to the channel, but Linux reports a socket writable only when a third of its buffer is free. | The stall check tries a write itself. | `ConnectionLimitsTest.slowReaderIsNotClosedAndOnlyDelaysOthers` |
 | H29: behind such a reader of a large reply, another client's large `GET` got `OVERLOADED`. | The queue for memory counted as standing still. | Output of a connection that holds a sixteenth of the buffers counts as progress of the queue. | The same |
 
-**Cost.** An `MSET` whose first value is much larger than the others reserves too much during its upload. A large command can wait for as long as a slow reader takes.
+**Cost.** An `MSET` whose first value is much larger than the others reserves too much during its upload, which caused [H74](bug-H74-pipelines-deadlock.md) and [H75](bug-H75-slow-upload-blocks-others.md). A large command can wait for as long as a slow reader takes.
 
 ## The rest of H29
 

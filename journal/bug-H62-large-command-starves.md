@@ -11,6 +11,8 @@ A time limit on overtaking was not used: it would also stop the smaller commands
 
 **Cost.** The buffers drain before such a command starts. Meanwhile a deep pipeline of small commands has only about 100 in flight.
 
-**What remains.** Commands of under 64 KiB always pass, so about 1,000 connections that send them can still keep a large one out of the buffers of a small node. That was not tested.
+**What remains.** Commands of under 64 KiB always pass, so about 1,000 connections that send them can still keep a large one out of the buffers of a small node.
+Stopping them would let one large command delay every small one. `BufferBudgetTest.smallCommandsOfManyConnectionsDoNotStarveAWaiter` is expected to fail.
+The fix also let a slow upload block other commands; see [H75](bug-H75-slow-upload-blocks-others.md).
 
 **Tests.** `BufferBudgetTest.smallerCommandsStopOvertakingAWaiterThatOnlyTheyKeepOut` failed before the fix; `smallerCommandsKeepOvertakingAWaiterThatAnEarlierCommandKeepsOut` guards the other side.

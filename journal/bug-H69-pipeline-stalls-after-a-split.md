@@ -9,5 +9,6 @@
 **Fix.** It resumes the connection.
 
 **What remains.** Such a pipeline still waits for that timer, which frees the padding of 16 MiB every 250 ms.
+Freeing it at once would copy the replies of every fast reader with a deep pipeline, which cannot be told from a slow one before the timer.
 
-**Test.** Only the tester's script; the repository has none.
+**Tests.** `ReplyWriterTest.connectionIsResumedOnceThePaddingOfItsRepliesIsFreed` fails without the fix. `paddingOfUnreadRepliesNeverStopsAConnection` is expected to fail.

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The work is done in short steps, for as long as the loop's {@link TurnScheduler} allows. The connection stops reading while
  * a command waits for room, too many are unanswered or too many replies are unread, so a fast client is slowed down instead of
- * refused.
+ * refused. A client that sends its whole pipeline before it reads then blocks for good; see {@link #tryRefuseRemainingInput}.
  */
 public final class ClientConnection {
     /** One connection can then carry 100,000 commands per second that take 160 ms each. */
@@ -41,6 +41,9 @@ public final class ClientConnection {
 
     /** Bounds the heap that one check for a restart takes. */
     private static final int MAX_COMPARED_WRITE_COUNT = 64 << 10;
+
+    private static final Reply UNREAD_REPLIES_ERROR = Reply.ofError(
+            "OVERLOADED the client buffers have no room for more unread replies; split the pipeline; this attempt was not applied");
 
     private final ServerState server;
     private final Consumer<Request> executor;
@@ -60,6 +63,10 @@ public final class ClientConnection {
     private long firstRestartableNumber;
 
     private long lastReadNumber = -1;
+
+    private boolean refusingInput;
+    /** The refused commands that follow {@code requests}. Their replies are equal, so they take no memory until they are written. */
+    private long unwrittenRefusalCount;
 
     private boolean ranSinceTrim;
     private long nowNanos;
@@ -106,6 +113,29 @@ public final class ClientConnection {
 
     public int getUnansweredCount() {
         return requests.size();
+    }
+
+    /** Returns whether the channel has the reply of every command that has been parsed. */
+    boolean hasWrittenAllReplies() {
+        return unwrittenRefusalCount == 0 && isOldest(null);
+    }
+
+    boolean isRefusingInput() {
+        return refusingInput;
+    }
+
+    /**
+     * Refuses every command that is not parsed yet, so that a client that is blocked in its write can finish it and read. The
+     * connection closes after the replies. It never runs another command, since that could belong to a refused {@code MULTI}.
+     * Returns false if no input waits, or it is already being refused.
+     */
+    boolean tryRefuseRemainingInput() {
+        if (refusingInput || !reader.hasInput() || !session.isAuthenticated()) {
+            return false;
+        }
+        refusingInput = true;
+        scheduleProgress();
+        return true;
     }
 
     /** Returns whether the channel has every reply before that of {@code request}. Null stands for the next request. */
@@ -264,7 +294,10 @@ public final class ClientConnection {
     /** Writes the next reply or a part of it. Returns false if none is ready. */
     private boolean writeNextReply() {
         UnansweredCommand request = requests.peek();
-        if (request == null || !request.isComplete()) {
+        if (request == null) {
+            return writeNextRefusal();
+        }
+        if (!request.isComplete()) {
             return false;
         }
         if (!writer.hasPartialReply()) {
@@ -287,6 +320,16 @@ public final class ClientConnection {
         return true;
     }
 
+    private boolean writeNextRefusal() {
+        if (unwrittenRefusalCount == 0 || writer.isBlocked()) {
+            return false;
+        }
+        writer.writeReply(UNREAD_REPLIES_ERROR);
+        server.getMetrics().countIfError(UNREAD_REPLIES_ERROR);
+        unwrittenRefusalCount--;
+        return true;
+    }
+
     private void prefetchReplies() {
         Iterator<UnansweredCommand> iterator = requests.iterator();
         int sum = 0;
@@ -298,6 +341,9 @@ public final class ClientConnection {
 
     /** Parses and runs the next command, or a part of it. Returns false if there is none, or it has to wait. */
     private boolean dispatchNextRequest() {
+        if (refusingInput) {
+            return refuseNextRequest();
+        }
         if (!reader.hasInput() || !canDispatch()) {
             return false;
         }
@@ -310,6 +356,18 @@ public final class ClientConnection {
             addEmptyRequest().refuse(e);
         } catch (ProtocolException e) {
             closeWithError(e.toReply());
+        }
+        return true;
+    }
+
+    private boolean refuseNextRequest() {
+        if (!reader.hasInput()) {
+            return false;
+        }
+        try {
+            unwrittenRefusalCount += reader.skipRequest() ? 1 : 0;
+        } catch (ProtocolException e) {
+            socket.closeAfterReplies();
         }
         return true;
     }
@@ -337,7 +395,12 @@ public final class ClientConnection {
     private boolean canDispatch() {
         return !admission.hasPendingCommand()
                 && (isOldest(null)
-                        || (blockingRequest == null && requests.size() < MAX_UNANSWERED_COMMANDS && canBufferMore()));
+                        || (blockingRequest == null && requests.size() < MAX_UNANSWERED_COMMANDS && canParseMore()));
+    }
+
+    /** The reservation of an incomplete request may exceed the connection's limit, and only parsing the rest releases it. */
+    private boolean canParseMore() {
+        return (reader.hasReservedRequest() && session.isAuthenticated()) || canBufferMore();
     }
 
     private boolean canBufferMore() {

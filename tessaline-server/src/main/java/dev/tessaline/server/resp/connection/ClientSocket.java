@@ -33,6 +33,9 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
     /** The kernel sends this much at once, without waiting for the client. */
     private static final int MAX_IMMEDIATE_OUTPUT_BYTES = 4 << 10;
 
+    /** A stalled client may send input that is refused for this many further checks. */
+    private static final int MAX_REFUSED_INPUT_CHECKS = 5;
+
     private final ServerState server;
     private final ClientConnection connection;
     private final Channel channel;
@@ -113,7 +116,11 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
             probe.recordOutput(nowNanos);
         }
         updateAutoRead();
-        if (closing && !outputEnded && !reader.hasInput() && connection.isOldest(null)) {
+        if ((closing || connection.isRefusingInput())
+                && !outputEnded
+                && !reader.hasInput()
+                && connection.hasWrittenAllReplies()) {
+            closing = true;
             outputEnded = true;
             SslHandler tls = channel.pipeline().get(SslHandler.class);
             var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> {
@@ -170,16 +177,22 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
         var _ = channel.close();
     }
 
-    /** Closes the connection if this is the {@code maxCheckCount}th call in a row that finds it stalled. */
+    /**
+     * Closes the connection if this is the {@code maxCheckCount}th call in a row that finds it stalled. If its input waits, the client
+     * may be unable to read before it has sent the rest. That is refused instead, and the client has until the first call after its input has ended to read.
+     */
     public void checkStall(int maxCheckCount) {
         if (((DuplexChannel) channel).isOutputShutdown()) {
             return;
         }
         boolean sentOutput = writer.pollProgress();
-        boolean stalled = writer.isBlocked() ? !sentOutput : reader.isAwaitingClient() && !receivedInput;
+        boolean queueAdvanced = connection.getAccount().pollBlockedReaderProgress();
+        boolean stalled =
+                writer.isBlocked() ? !sentOutput && !queueAdvanced : reader.isAwaitingClient() && !receivedInput;
+        int graceCheckCount = connection.isRefusingInput() && receivedInput ? MAX_REFUSED_INPUT_CHECKS : 0;
         receivedInput = false;
         stalledCheckCount = stalled ? stalledCheckCount + 1 : 0;
-        if (stalledCheckCount >= maxCheckCount) {
+        if (stalledCheckCount >= maxCheckCount + graceCheckCount && !connection.tryRefuseRemainingInput()) {
             server.getMetrics().countStalledConnection();
             var _ = channel.close();
         }

@@ -18,6 +18,7 @@ final class RequestReader implements PendingCommand {
     private final ClientConnection connection;
     private final InputQueue inputs;
     private final RequestParser parser;
+    private final UploadMonitor uploads;
     private @Nullable Request partialRequest;
     private long arrivalNanos;
     private long earliestSendNanos;
@@ -26,10 +27,12 @@ final class RequestReader implements PendingCommand {
         this.connection = connection;
         this.inputs = new InputQueue(budget, connection.getLoop(), connection::scheduleProgress);
         this.parser = new RequestParser(account);
+        this.uploads = new UploadMonitor(connection.getLoop(), parser, account);
     }
 
     /** Takes ownership of {@code bytes}. */
     void addInput(ByteBuf bytes, long nowNanos, long inputSendNanos) {
+        uploads.recordInput(bytes.readableBytes());
         inputs.add(bytes, nowNanos, inputSendNanos);
     }
 
@@ -50,6 +53,11 @@ final class RequestReader implements PendingCommand {
     /** Returns whether a request is incomplete because the client has not sent the rest. */
     boolean isAwaitingClient() {
         return parser.hasPartialRequest() && !hasInput();
+    }
+
+    /** Returns whether a request is incomplete and has its memory, so that parsing more of it takes none. */
+    boolean hasReservedRequest() {
+        return parser.hasReservation();
     }
 
     void enableReadAhead() {
@@ -77,6 +85,7 @@ final class RequestReader implements PendingCommand {
         arrivalNanos = inputs.getFirstArrivalNanos();
         if (!parser.hasPartialRequest()) {
             earliestSendNanos = inputs.getFirstEarliestSendNanos();
+            uploads.cancelChecks();
         }
         try {
             if (parser.readRequest(inputs.getFirstBytes(), request.getRawArguments(), authenticated)) {
@@ -98,6 +107,26 @@ final class RequestReader implements PendingCommand {
         return null;
     }
 
+    /** Discards up to one buffer of input, and waits for no memory. Returns whether that has dropped a request, which needs a reply. */
+    boolean skipRequest() throws ProtocolException {
+        if (parser.isAwaitingMemory()) {
+            connection.getAdmission().removeCommand(this);
+            var _ = parser.refuseForLackOfMemory();
+            discardPartialRequest();
+            return true;
+        }
+        try {
+            Request request = readRequest(true);
+            if (request == null) {
+                return parser.isAwaitingMemory() && skipRequest();
+            }
+            request.discard(connection.getAdmission().getLoop());
+            return true;
+        } catch (CommandException _) {
+            return true;
+        }
+    }
+
     @Override
     public Progress startNextPart(long nowNanos) {
         try {
@@ -108,6 +137,7 @@ final class RequestReader implements PendingCommand {
             refuseRequest(e);
         }
         connection.getAdmission().removeCommand(this);
+        uploads.startChecks();
         return Progress.STARTED;
     }
 

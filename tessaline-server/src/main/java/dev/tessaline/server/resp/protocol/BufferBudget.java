@@ -1,6 +1,7 @@
 package dev.tessaline.server.resp.protocol;
 
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  * <p>What slow readers hold does not count against the other connections, up to the size of the budget. With the padding of its
  * arrays, one command can take twice the budget, and then leaves slow readers no part. So all connections together hold at most about
  * twice the budget.
+ *
+ * <p>Clients that send a whole pipeline before they read are slow readers that free nothing until it has run, so they could deadlock.
+ * Slow readers whose next command does not fit therefore queue. The first may grow to half of the budget under the limit of a fast
+ * reader, and all other pipelines leave that much of the slow readers' part free. It may grow further while all of them fit that part.
  */
 public final class BufferBudget {
     private static final int MIN_UNIT_BYTES = 4 << 10;
@@ -55,6 +60,13 @@ public final class BufferBudget {
     private final SequencedSet<Account> waitersWithArguments = new LinkedHashSet<>();
     private volatile @Nullable Account firstWaiter;
     private volatile @Nullable Account firstWaiterWithArguments;
+
+    /** The slow readers that have found no room for a pipelined command, in that order. */
+    private final SequencedSet<Account> blockedReaders = new LinkedHashSet<>();
+
+    private volatile @Nullable Account firstBlockedReader;
+    /** How often the first blocked reader has left its queue by reading. */
+    private final AtomicLong unblockedReaderCount = new AtomicLong();
 
     /** The more connections there may be, the less each may hold without drawing on {@code maxBytes}. */
     public BufferBudget(long maxBytes, int maxConnectionCount) {
@@ -117,6 +129,19 @@ public final class BufferBudget {
         firstWaiter = waiters.isEmpty() ? null : waiters.getFirst();
     }
 
+    /** Returns the account that has become the first blocked reader by this change, if any. */
+    private synchronized @Nullable Account updateBlockedReaders(Account account, boolean blocked) {
+        if (blocked) {
+            blockedReaders.add(account);
+        } else {
+            blockedReaders.remove(account);
+        }
+        Account previous = firstBlockedReader;
+        Account first = blockedReaders.isEmpty() ? null : blockedReaders.getFirst();
+        firstBlockedReader = first;
+        return Objects.equals(first, previous) ? null : first;
+    }
+
     private long getExemptBytes() {
         return Math.min(slowReaderBytes.get(), maxBytes);
     }
@@ -164,6 +189,11 @@ public final class BufferBudget {
 
         private boolean closed;
         private boolean slowReader;
+        private boolean blockedReader;
+        /** A copy of {@code drawnBytes} for other loops, while the account is a blocked reader. */
+        private volatile long blockedDrawnBytes;
+
+        private long observedUnblockedCount;
 
         private Account(Runnable onRoom) {
             this.onRoom = onRoom;
@@ -184,7 +214,31 @@ public final class BufferBudget {
 
         /** Returns whether the connection may pipeline another small command. */
         public boolean hasRoomForCommand() {
-            return usedBytes < unitBytes + drawnBytes || tryDraw(unitBytes, Priority.PIPELINED);
+            if (usedBytes < unitBytes + drawnBytes || tryDraw(unitBytes, Priority.PIPELINED)) {
+                return true;
+            }
+            setBlockedReader(slowReader && !closed);
+            return false;
+        }
+
+        /** Returns whether this account is a blocked reader, and their queue has advanced since the last call. */
+        public boolean pollBlockedReaderProgress() {
+            long previousCount = observedUnblockedCount;
+            observedUnblockedCount = unblockedReaderCount.get();
+            return blockedReader && observedUnblockedCount != previousCount;
+        }
+
+        boolean isSlowReader() {
+            return slowReader;
+        }
+
+        public boolean isOvertaker() {
+            return overtaker;
+        }
+
+        /** Records that the client sends its command so slowly that stopping other overtakers would not admit the first waiter. */
+        public void recordSlowUpload() {
+            setOvertaker(false);
         }
 
         public boolean tryReserve(long byteCount, Priority priority) {
@@ -197,6 +251,7 @@ public final class BufferBudget {
                     missingBytes = deficitBytes;
                     setWaiting(this, true);
                 }
+                setBlockedReader(slowReader && !closed);
                 return false;
             }
             usedBytes += byteCount;
@@ -247,14 +302,14 @@ public final class BufferBudget {
             }
         }
 
-        /** Records that the client has read a part of a reply. If this account holds much, that is progress for the waiters. */
-        void recordOutput() {
+        /** Records that the client has transferred a part of a command or reply. If this account holds much, that is progress for the waiters. */
+        public void recordTransfer() {
             if (firstWaiter != null && drawnBytes >= maxBytes / PIPELINED_HEADROOM_FACTOR) {
                 queueAdvanceCount.incrementAndGet();
             }
         }
 
-        /** Resumes the connection, which may have stopped reading, after a release outside its own task. */
+        /** Makes the connection repeat its reservation. Only waiters are notified of a release, and a pipelined command is none. */
         void notifyOwner() {
             onRoom.run();
         }
@@ -265,6 +320,8 @@ public final class BufferBudget {
                 slowReader = newValue;
                 setOvertaker(false);
                 slowReaderBytes.addAndGet(newValue ? drawnBytes : -drawnBytes);
+                unblockedReaderCount.addAndGet(equals(firstBlockedReader) ? 1 : 0);
+                setBlockedReader(false);
                 notifyFirstWaiter();
             }
         }
@@ -282,6 +339,7 @@ public final class BufferBudget {
             closed = true;
             cancelWait();
             returnSurplus();
+            setBlockedReader(false);
         }
 
         private void addDrawnBytes(long byteCount) {
@@ -294,6 +352,9 @@ public final class BufferBudget {
             drawnBytes += byteCount;
             if (slowReader) {
                 slowReaderBytes.addAndGet(byteCount);
+            }
+            if (blockedReader) {
+                blockedDrawnBytes = drawnBytes;
             }
             if (isWaiting()) {
                 waitingDrawnBytes.addAndGet(byteCount);
@@ -308,6 +369,17 @@ public final class BufferBudget {
             if (newValue != overtaker) {
                 overtaker = newValue;
                 overtakerBytes.addAndGet(newValue ? drawnBytes : -drawnBytes);
+            }
+        }
+
+        private void setBlockedReader(boolean newValue) {
+            if (newValue != blockedReader) {
+                blockedReader = newValue;
+                blockedDrawnBytes = drawnBytes;
+                Account newFirst = updateBlockedReaders(this, newValue);
+                if (newFirst != null) {
+                    newFirst.onRoom.run();
+                }
             }
         }
 
@@ -341,7 +413,20 @@ public final class BufferBudget {
             long maxOtherBytes = priority == Priority.PIPELINED
                     ? maxBytes - ownBytes - Math.min(PIPELINED_HEADROOM_FACTOR * ownBytes, 3 * maxBytes / 8)
                     : Math.max(maxBytes / 8, maxBytes - ownBytes - Math.min(ownBytes, maxBytes / 8));
-            return maxOtherBytes + (slowReader ? 0 : Math.clamp(2 * maxBytes - ownBytes, 0, getExemptBytes()));
+            return maxOtherBytes + Math.clamp(2 * maxBytes - ownBytes, 0, getUsableExemptBytes(ownBytes, priority));
+        }
+
+        /** Returns the part of the slow readers' memory that does not count against this account. */
+        private long getUsableExemptBytes(long ownBytes, Priority priority) {
+            Account first = priority == Priority.PIPELINED ? firstBlockedReader : null;
+            if (slowReader) {
+                long newSlowReaderBytes = slowReaderBytes.get() - drawnBytes + ownBytes;
+                boolean mayGrow = equals(first) && (ownBytes <= maxBytes / 2 || newSlowReaderBytes <= maxBytes);
+                return mayGrow ? Math.min(newSlowReaderBytes, maxBytes) : 0;
+            }
+            return first == null
+                    ? getExemptBytes()
+                    : Math.min(getExemptBytes(), maxBytes / 2 + first.blockedDrawnBytes);
         }
 
         private boolean mustYieldToWaiter(long ownBytes) {

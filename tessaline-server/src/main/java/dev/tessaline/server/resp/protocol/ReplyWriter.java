@@ -169,6 +169,8 @@ public final class ReplyWriter {
             account.setSlowReader(slow);
             if (slow && backlog.stream().skip(1).anyMatch(ReplyWriter::hasPadding)) {
                 splitPaddedEntries();
+            }
+            if (slow) {
                 account.notifyOwner();
             }
             if (hasBacklog()) {
@@ -247,7 +249,7 @@ public final class ReplyWriter {
         boolean accepted =
                 buffer.isEmpty() || buffer.totalPendingWriteBytes() - buffer.currentProgress() < pendingBytes;
         if (accepted) {
-            account.recordOutput();
+            account.recordTransfer();
         }
         return accepted;
     }
@@ -294,7 +296,7 @@ public final class ReplyWriter {
         int length = (int) Math.min(backlogBytes, chunkBytes);
         ByteBuf chunk = channel.alloc().directBuffer(length, length);
         backlogBytes -= length;
-        account.recordOutput();
+        account.recordTransfer();
         while (chunk.isWritable()) {
             byte[] first = backlog.element();
             int byteCount = Math.min(first.length - backlogOffset, chunk.writableBytes());

@@ -61,11 +61,14 @@ public final class RequestParser {
     /** The keys of the present list so far, including an awaited one, or -1 for another command. */
     private int listedKeyCount = -1;
 
+    private int announcedCount;
     private long sizeBytes;
     /** The heap that the arguments take beyond {@code sizeBytes}. It is reserved, but does not count towards the limit of a command. */
     private long paddingBytes;
 
     private long reservedBytes;
+    /** Whether the present request reserves each argument only when it is announced. */
+    private boolean estimateReleased;
 
     public RequestParser(BufferBudget.Account account) {
         this.account = account;
@@ -95,17 +98,46 @@ public final class RequestParser {
      */
     public boolean tryResume(boolean oldest) {
         long argumentBytes = (long) awaitedLength + Arguments.OVERHEAD_BYTES;
-        long laterBytes = estimateLaterBytes(argumentBytes);
+        // An estimate may be far too high, and the client may read no earlier reply before it has sent this request.
+        boolean skipsEstimate = estimateReleased || (!oldest && account.isSlowReader());
+        long laterBytes = skipsEstimate ? 0 : estimateLaterBytes(argumentBytes);
         long laterPaddingBytes = laterBytes * paddingBytes / sizeBytes;
-        long byteCount = sizeBytes + paddingBytes - reservedBytes + laterBytes + laterPaddingBytes;
+        long neededBytes = sizeBytes + paddingBytes - reservedBytes;
+        long byteCount = neededBytes + laterBytes + laterPaddingBytes;
         boolean holdsMemory = sizeBytes - argumentBytes > MAX_WAITING_REQUEST_BYTES;
         Priority priority = !oldest ? Priority.PIPELINED : holdsMemory ? Priority.RUNNING : Priority.OLDEST;
         if (account.tryReserve(byteCount, priority)) {
             reservedBytes += byteCount;
         } else if (priority == Priority.RUNNING) {
-            throw refuseForLackOfMemory();
+            if (!account.tryReserve(neededBytes, priority)) {
+                throw refuseForLackOfMemory();
+            }
+            reservedBytes += neededBytes;
         }
         return !isAwaitingMemory();
+    }
+
+    /** Returns whether an incomplete request holds memory. */
+    public boolean hasReservation() {
+        return reservedBytes > 0;
+    }
+
+    /** Returns the memory that is reserved for arguments that are not announced yet. */
+    public long getEstimatedBytes() {
+        return Math.max(0, reservedBytes - sizeBytes - paddingBytes);
+    }
+
+    /** Returns how many arguments of the present request are announced. */
+    public int getAnnouncedCount() {
+        return announcedCount;
+    }
+
+    /** Releases {@link #getEstimatedBytes}. The request is refused if a later argument then finds no room. */
+    public void releaseEstimate() {
+        long estimatedBytes = getEstimatedBytes();
+        reservedBytes -= estimatedBytes;
+        account.release(estimatedBytes);
+        estimateReleased = true;
     }
 
     /** A request that has begun cannot wait for more memory, so one of equal pairs or keys reserves them all, however large they are. */
@@ -266,6 +298,7 @@ public final class RequestParser {
             return;
         }
         awaitedLength = (int) length;
+        announcedCount++;
         sizeBytes += length + Arguments.OVERHEAD_BYTES;
         if (sizeBytes > MAX_UNRESERVED_BYTES) {
             checkRequestSize(length);
@@ -322,5 +355,7 @@ public final class RequestParser {
         paddingBytes = 0;
         account.releaseLazily(reservedBytes);
         reservedBytes = 0;
+        estimateReleased = false;
+        announcedCount = 0;
     }
 }

@@ -198,6 +198,86 @@ class BufferBudgetTest {
         assertThat(budget.openAccount().tryReserve(8 << 20, Priority.OLDEST)).isFalse();
     }
 
+    /** Each step ends the oldest of about 2,000 small commands, and offers a new one before the waiter asks again. */
+    @Test
+    @ExpectedToFail(
+            value = "commands of up to 32 KiB always overtake, so enough connections keep a large one out",
+            withExceptions = AssertionError.class)
+    void smallCommandsOfManyConnectionsDoNotStarveAWaiter() {
+        Queue<Account> running = new ArrayDeque<>();
+        for (Account next = budget.openAccount();
+                next.tryReserve(36_000, Priority.RUNNING);
+                next = budget.openAccount()) {
+            running.add(next);
+        }
+        Account waiter = budget.openAccount();
+
+        for (int step = 0; !waiter.tryReserve(8 << 20, Priority.OLDEST); step++) {
+            assertThat(step).as("commands that ended before the waiter").isLessThan(10_000);
+            running.remove().close();
+            Account next = budget.openAccount();
+            if (next.tryReserve(36_000, Priority.OLDEST)) {
+                running.add(next);
+            }
+        }
+    }
+
+    /** Each pipeline stops once it has its share, and none frees anything before it has reached half of the budget. */
+    @Test
+    void blockedReadersGrowToHalfOfTheBudgetInTurn() {
+        List<Account> readers = new ArrayList<>();
+        for (int count = 0; count < 12; count++) {
+            Account reader = budget.openAccount();
+            growPipeline(reader, MAX_BYTES / 4);
+            reader.setSlowReader(true);
+            growPipeline(reader, MAX_BYTES / 2);
+            readers.add(reader);
+        }
+        // The first reader has found room, so it is not in the queue.
+        readers.removeFirst().close();
+
+        while (!readers.isEmpty()) {
+            readers.reversed().forEach(reader -> growPipeline(reader, MAX_BYTES / 2));
+
+            assertThat(readers.getFirst().getUsedBytes()).isEqualTo(MAX_BYTES / 2);
+            assertThat(readers.stream().mapToLong(Account::getUsedBytes).sum()).isLessThan(MAX_BYTES * 7 / 4);
+            readers.removeFirst().close();
+        }
+    }
+
+    @Test
+    void onlyBlockedReaderMayUseAllThatSlowReadersAreExemptFrom() {
+        Account reader = openSlowReader(MAX_BYTES / 16);
+        var _ = reader.tryReserve(MAX_BYTES * 7 / 8, Priority.PIPELINED);
+
+        assertThat(reader.tryReserve(MAX_BYTES * 7 / 8, Priority.PIPELINED)).isTrue();
+        assertThat(reader.tryReserve(MAX_BYTES / 8, Priority.PIPELINED)).isFalse();
+        assertThat(budget.openAccount().tryReserve(MAX_BYTES * 3 / 4, Priority.OLDEST))
+                .isTrue();
+    }
+
+    @Test
+    void blockedReaderSeesProgressOnlyIfTheFirstOneReads() {
+        List<Account> readers =
+                List.of(openSlowReader(MAX_BYTES), openSlowReader(MAX_BYTES), openSlowReader(MAX_BYTES));
+        readers.forEach(reader -> assertThat(reader.hasRoomForCommand()).isFalse());
+        Account last = readers.getLast();
+
+        readers.getFirst().close();
+        assertThat(last.pollBlockedReaderProgress()).isFalse();
+        readers.get(1).setSlowReader(false);
+
+        assertThat(last.pollBlockedReaderProgress()).isTrue();
+        assertThat(last.pollBlockedReaderProgress()).isFalse();
+    }
+
+    private static void growPipeline(Account account, long maxUsedBytes) {
+        boolean reserved = true;
+        while (reserved && account.getUsedBytes() < maxUsedBytes) {
+            reserved = account.tryReserve(64 << 10, Priority.PIPELINED);
+        }
+    }
+
     private Account openSlowReader(long byteCount) {
         Account reader = budget.openAccount();
         reader.reserve(byteCount);
