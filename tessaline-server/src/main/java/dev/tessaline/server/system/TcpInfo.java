@@ -18,12 +18,14 @@ import org.jspecify.annotations.Nullable;
  * @param established false once a FIN or a reset has arrived
  * @param halfClosed whether a FIN has arrived, but no reset
  * @param retransmitting whether the acknowledgement of some output is overdue
+ * @param retransmissionCount all retransmitted segments, including those of the handshake
  * @param outputIdleTime the time since the last output, or without any, since the connection was established
  */
 public record TcpInfo(
         boolean established,
         boolean halfClosed,
         boolean retransmitting,
+        int retransmissionCount,
         Duration minRoundTripTime,
         Duration outputIdleTime) {
     private static final int TCP_INFO = 11;
@@ -34,6 +36,7 @@ public record TcpInfo(
     private static final int STATE_OFFSET = 0;
     private static final int RETRANSMIT_COUNT_OFFSET = 2;
     private static final int LAST_DATA_SENT_MILLIS_OFFSET = 44;
+    private static final int TOTAL_RETRANSMISSIONS_OFFSET = 100;
     private static final int MIN_RTT_MICROS_OFFSET = 148;
 
     private static final @Nullable MethodHandle GET_DESCRIPTOR = findDescriptorGetter();
@@ -55,6 +58,7 @@ public record TcpInfo(
                     state == STATE_ESTABLISHED,
                     state == STATE_CLOSE_WAIT,
                     info.get(JAVA_BYTE, RETRANSMIT_COUNT_OFFSET) != 0,
+                    info.get(JAVA_INT, TOTAL_RETRANSMISSIONS_OFFSET),
                     Duration.ofNanos(roundTripMicros * 1000),
                     Duration.ofMillis(Math.max(0, info.get(JAVA_INT, LAST_DATA_SENT_MILLIS_OFFSET))));
         }

@@ -39,10 +39,15 @@ public final class TcpSockets {
      * this from their listener.
      */
     public static void setUserTimeout(int localPort, Duration timeout) {
+        setOption(localPort, TCP_USER_TIMEOUT, Math.toIntExact(timeout.toMillis()));
+    }
+
+    /** Sets an integer {@code option} of level IPPROTO_TCP for the sockets on {@code localPort}. */
+    public static void setOption(int localPort, int option, int value) {
         try (Arena arena = Arena.ofConfined()) {
-            MemorySegment millis = arena.allocateFrom(JAVA_INT, Math.toIntExact(timeout.toMillis()));
+            MemorySegment valueSegment = arena.allocateFrom(JAVA_INT, value);
             for (int descriptor : findDescriptors(localPort, arena)) {
-                CLibrary.invoke(SET_OPTION, descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, millis, Integer.BYTES);
+                CLibrary.invoke(SET_OPTION, descriptor, IPPROTO_TCP, option, valueSegment, Integer.BYTES);
             }
         }
     }

@@ -30,6 +30,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Commands that have waited, in the node or in its sockets, for longer than the request timeout. */
 class LateCommandTest {
     private static final Duration TIMEOUT = RespSettings.DEFAULT.requestTimeout();
+    private static final int TCP_DEFER_ACCEPT = 9;
 
     private TestServer server;
     private Client client;
@@ -88,6 +89,31 @@ class LateCommandTest {
 
         assertThat(waiting.getFirst().readReply()).startsWith("-OVERLOADED ");
         assertThat(waiting.getLast().readReply() + client.runInline("GET key")).isEqualTo("+OKnew");
+    }
+
+    /**
+     * With TCP_DEFER_ACCEPT, the listener drops the last packet of the handshake, as a partition does. It repeats its SYN-ACK only once
+     * {@code deferSeconds} have passed. The kernel dates the handshake, so this test waits in real time.
+     */
+    @ParameterizedTest
+    @Tag("slow")
+    @ValueSource(ints = {2, 60})
+    void runsNoAbandonedWriteOfAConnectionWhoseHandshakeWasDelayed(int deferSeconds) throws Exception {
+        TcpSockets.setOption(server.address.getPort(), TCP_DEFER_ACCEPT, deferSeconds);
+        Client abandoned = server.connect();
+        Client awaiting = server.connect();
+        // The SYN-ACK is repeated after 3 s, and a longer wait would count as a delay of the accept.
+        Thread.sleep(3200);
+
+        server.runOnControlLoop(() -> assertThatCode(() -> {
+                    abandoned.send("SET key old\r\n");
+                    abandoned.socket.shutdownOutput();
+                    awaiting.send("SET awaited value\r\n");
+                })
+                .doesNotThrowAnyException());
+
+        assertThat(abandoned.readReply()).startsWith("-OVERLOADED ");
+        assertThat(awaiting.readReply() + client.runInline("GET key")).isEqualTo("+OKnew");
     }
 
     @Test

@@ -27,6 +27,11 @@ final class ClientProbe {
     /** An overloaded node checks every write, which would otherwise cost a system call each. */
     private static final long INFO_VALIDITY_NANOS = Duration.ofMillis(1).toNanos();
 
+    /** Linux repeats a SYN-ACK after this time, and doubles it with each retransmission. */
+    private static final long SYN_ACK_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private static final int MAX_SYN_ACK_RETRANSMISSIONS = 10;
+
     private final ClientConnection connection;
     private final Channel channel;
     private final Clock clock;
@@ -74,10 +79,20 @@ final class ClientProbe {
         return running;
     }
 
-    /** Returns how long the connection has waited to be accepted. Call it before any output. */
+    /**
+     * Returns the longest time for which the client may have had its connection. That includes the handshake, whose last packet a
+     * partition can delay. The kernel measures its duration unless it has repeated the SYN-ACK. Call it before any output.
+     */
     long measureAcceptDelayNanos() {
         TcpInfo state = readInfo();
-        return state == null ? 0 : state.outputIdleTime().toNanos();
+        if (state == null) {
+            return 0;
+        }
+        int retransmissionCount = Math.clamp(state.retransmissionCount(), 0, MAX_SYN_ACK_RETRANSMISSIONS);
+        long handshakeNanos = retransmissionCount == 0
+                ? state.minRoundTripTime().toNanos()
+                : SYN_ACK_TIMEOUT_NANOS << (retransmissionCount + 1);
+        return handshakeNanos + state.outputIdleTime().toNanos();
     }
 
     void recordInput() {
