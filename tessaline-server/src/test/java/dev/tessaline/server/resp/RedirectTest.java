@@ -364,6 +364,43 @@ class RedirectTest {
         assertThat(client.readReply()).startsWith("-MOVED ");
     }
 
+    /** node-redis sends nothing after a command of 16 KiB until its socket has drained. */
+    @Test
+    void neverRedirectsAnExplicitPipelineOfNodeRedisThatArrivesInParts() throws Exception {
+        assertThat(client.runInline("CLIENT SETINFO LIB-NAME node-redis")).isEqualTo("+OK");
+        String value = "x".repeat(20_000);
+        int requestCount = server.service.requestCount.get();
+        client.send(TestServer.encodeCommand("SET", "blocked{%s}".formatted(keptKeys.getFirst()), value));
+        server.service.awaitRequests(requestCount + 1);
+        client.send(TestServer.encodeCommand("SET", "{%s}2".formatted(keptKeys.getFirst()), value));
+        server.service.awaitRequests(requestCount + 2);
+        server.service.releaseBlocked();
+        assertThat(client.readReply() + client.readReply()).isEqualTo("+OK+OK");
+
+        for (int count = 0; count < 3; count++) {
+            server.advanceClock(Duration.ofSeconds(1));
+            client.send(TestServer.encodeCommand("SET", movedKey, value));
+            assertThat(client.readReply()).isEqualTo("+OK");
+        }
+
+        assertThat(client.runInline("EXISTS " + keptKeys.getFirst())).startsWith(":");
+        assertThat(client.runInline("EXISTS " + movedKey)).startsWith("-MOVED ");
+    }
+
+    /** A client that writes only large values has to learn the new map too. */
+    @Test
+    void redirectsASingleLargeCommandOfNodeRedis() throws Exception {
+        assertThat(client.runInline("CLIENT SETINFO LIB-NAME node-redis")).isEqualTo("+OK");
+        String command = TestServer.encodeCommand("SET", movedKey, "x".repeat(20_000));
+        client.send(command);
+        client.readReply();
+        server.advanceClock(Duration.ofSeconds(1));
+
+        client.send(command);
+
+        assertThat(client.readReply()).startsWith("-MOVED ");
+    }
+
     @Test
     void doesNotRedirectAConnectionWhileItReliesOnPipelineOrder() throws IOException {
         String key = keptKeys.getFirst();
