@@ -144,6 +144,26 @@ class ConnectionLimitsTest {
         assertThat(client.readReply() + client.readReply()).isEqualTo("+OKnew");
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "RESTOREREPORT learns the size of the present value only once it runs, and cannot start again",
+            withExceptions = AssertionError.class)
+    void restoreReportOfALargeValueWaitsForRoom() throws Exception {
+        server.service.enforcesReadLimit = true;
+        server.stopClock();
+        fillBuffers();
+        client.send("RESTOREREPORT large 1 new\r\n");
+        server.service.awaitRequests(4);
+        server.advanceClock(Duration.ofSeconds(2));
+        for (int step = 0; step < 1000 && !client.hasReply(); step++) {
+            Thread.sleep(10);
+        }
+
+        server.service.releaseBlocked();
+
+        assertThat(client.readReply()).isEqualTo(":0");
+    }
+
     /** The MSET has more keys than the window admits, so it is still pending when the read is queued ahead of it. */
     @Test
     void writeThatFailsBehindARestartedReadLeavesTheQueue() throws Exception {

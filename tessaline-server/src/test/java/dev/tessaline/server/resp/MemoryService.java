@@ -200,6 +200,18 @@ final class MemoryService implements KeyValueService {
 
     @Override
     public void restoreReport(Key key, EventTimeWrite report, ClientCall<Boolean> call) {
+        VersionedValue value = values.get(key);
+        if (enforcesReadLimit && value != null && value.getValueLength() > call.getMaxReadBytes()) {
+            call.reserveReadBytes(value.getValueLength(), refusal -> {
+                if (refusal == null) {
+                    restoreReport(key, report, call);
+                } else {
+                    call.onFailure(refusal);
+                }
+            });
+            requestCount.incrementAndGet();
+            return;
+        }
         runRequest(
                 key,
                 call.getDeadlineNanos(),
