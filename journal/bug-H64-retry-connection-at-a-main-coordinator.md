@@ -10,6 +10,9 @@
 The tester's node would need 95 of the 256 blocks of slots for a first run, and 179 for a later one. An unrecognized client gets no redirect at a stop, and ioredis then reorders writes at every restart, which is worse and likelier than this refusal.
 Using that value only after an outage fails in the same way for the clients of that node, since the retry can come at any later time. Nothing was built.
 
+The manual of 0.5.0 gave 2^-34 without this exception, and that was untrue. No evidence other than the keys could make it true: a library gives the same name in both modes,
+and a cluster client loads its map over another connection, often from another node.
+
 A connection that has itself seen the failure, and has sent a foreign key, is never redirected. `CLIENT NO-REDIRECT ON` avoids the bug.
 
 **Test.** `RedirectPolicyTest.neverRedirectsRepeatedKeysOfOneGroupInALargeCluster` is expected to fail.

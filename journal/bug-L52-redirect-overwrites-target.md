@@ -10,6 +10,8 @@
 
 **What remains.** The command on both slots has no order with the commands of `b`. It has none under the new map either, where the library sends it to the node of its first key.
 Refusing it was considered. Only slots are recorded, so a `DEL` of many keys would then fail in a graceful restart although it shares no key with another command.
+Recording keys would narrow those refusals, but could not give the order: once the client has the new map, it sends the two commands to different nodes without any redirect.
+The manual of 0.5.0 promised the same target for the later commands of a redirected command's slot. That still holds for every command of one slot; one on two slots with different targets can reach only one of them.
 
 **Cost.** None.
 
