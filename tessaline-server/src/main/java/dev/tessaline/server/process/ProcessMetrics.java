@@ -5,6 +5,7 @@ import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.server.monitoring.PauseMeter;
 import dev.tessaline.server.monitoring.PrometheusMetrics;
+import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.transport.EventLoops;
 import java.io.File;
 import java.lang.management.GarbageCollectorMXBean;
@@ -53,14 +54,14 @@ final class ProcessMetrics {
 
     static void registerGauges(Metrics metrics, Path dataDirectory) {
         Runtime runtime = Runtime.getRuntime();
-        File directory = dataDirectory.toFile();
+        File directory = DataDirectory.getRecordsDirectory(dataDirectory).toFile();
         double startTimeSeconds = System.currentTimeMillis() / 1e3;
         metrics.registerGauge("start_time_seconds", "Unix time at which the node started.", () -> startTimeSeconds);
         metrics.registerGauge("heap_used_bytes", "Java heap in use, garbage included.", () ->
                 (double) (runtime.totalMemory() - runtime.freeMemory()));
         metrics.registerGauge("heap_max_bytes", "Limit of the Java heap.", runtime::maxMemory);
         metrics.registerGauge(
-                "disk_free_bytes", "Usable space on the data directory's file system.", directory::getUsableSpace);
-        metrics.registerGauge("disk_size_bytes", "Size of the data directory's file system.", directory::getTotalSpace);
+                "disk_free_bytes", "Usable space on the file system of the records.", directory::getUsableSpace);
+        metrics.registerGauge("disk_size_bytes", "Size of the file system of the records.", directory::getTotalSpace);
     }
 }

@@ -239,7 +239,34 @@ class FullDiskTest {
         }
     }
 
-    /** Waits for the first check of the disk, which creates the reserve. */
+    @ParameterizedTest
+    @ValueSource(strings = {"records", "."})
+    void opensAndResumesWhileEitherOfTwoVolumesIsFull(String fullName) throws Exception {
+        mountRecordsVolume();
+        Path fullVolume = directory.resolve(fullName).normalize();
+        try (var store = new TestStore(directory, SETTINGS)) {
+            writeRecords(store);
+            waitForReserve(directory, 2 << 20);
+            waitForReserve(fullVolume, 2 << 20);
+        }
+        fillVolume(fullVolume);
+
+        try (var store = new TestStore(directory, SETTINGS)) {
+            fillVolume(fullVolume);
+            store.waitUntilWritable(false);
+            store.writeMetadata("node/state", 1);
+            assertThat(store.getCondition()).isEqualTo(DiskCondition.INTACT);
+            assertThat(store.scanAll()).containsExactlyInAnyOrderElementsOf(acknowledged);
+            assertThatThrownBy(() -> writeRecords(store))
+                    .hasMessageEndingWith("the disk of %s is full; free disk space", fullVolume.toRealPath());
+
+            Files.delete(fullVolume.resolve("filler"));
+
+            store.waitUntilWritable(true);
+            writeRecords(store);
+        }
+    }
+
     @Test
     void compressesReceivedRangesOnASmallDisk() throws Exception {
         var value = new VersionedValue(new Version(1, 1), new byte[3000], VersionedValue.NO_EXPIRY);
@@ -280,10 +307,20 @@ class FullDiskTest {
         }
     }
 
+    /** Waits for the first check of the disk, which creates the reserve. */
     private void waitForReserve() throws InterruptedException {
-        while (TestFiles.getSizeBytes(directory.resolve("RESERVE")) < 8 << 20) {
+        waitForReserve(directory, 8 << 20);
+    }
+
+    private static void waitForReserve(Path volume, long minBytes) throws InterruptedException {
+        while (volume.resolve("RESERVE").toFile().length() < minBytes) {
             Thread.sleep(50);
         }
+    }
+
+    private void mountRecordsVolume() throws IOException {
+        Path records = Files.createDirectory(directory.resolve("records"));
+        TestFiles.runProgram("mount", "--types=tmpfs", "--options=size=" + DISK_BYTES, "tmpfs", records.toString());
     }
 
     private void writeRecords(TestStore store) {
@@ -294,8 +331,12 @@ class FullDiskTest {
     }
 
     private void fillDisk() {
+        fillVolume(directory);
+    }
+
+    private static void fillVolume(Path volume) {
         assertThatThrownBy(() -> Files.write(
-                        directory.resolve("filler"),
+                        volume.resolve("filler"),
                         new byte[DISK_BYTES],
                         StandardOpenOption.CREATE,
                         StandardOpenOption.APPEND))

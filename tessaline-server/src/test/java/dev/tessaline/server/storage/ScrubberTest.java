@@ -1,16 +1,20 @@
 package dev.tessaline.server.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.records.RecordDatabase;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,6 +50,22 @@ class ScrubberTest {
             runSeveralPasses(scrubber);
             assertThat(findings).hasSize(1);
         }
+    }
+
+    /** The scheduler would cancel the scrub after an exception. A null database stands for any defect. */
+    @Test
+    @SuppressWarnings("NullAway")
+    void logsAnUncheckedExceptionInsteadOfThrowingIt() throws IOException {
+        var output = new ByteArrayOutputStream();
+        PrintStream originalStream = System.err;
+        try (DataDirectory files = DataDirectory.open(directory)) {
+            System.setErr(new PrintStream(output, true, UTF_8));
+            new Scrubber(null, new StorageHealth(files, _ -> {})).run();
+        } finally {
+            System.setErr(originalStream);
+        }
+
+        assertThat(output.toString(UTF_8)).contains("ERROR A step of the scrub failed", "NullPointerException");
     }
 
     private static void runSeveralPasses(Scrubber scrubber) {

@@ -44,7 +44,7 @@ public final class DataDirectory implements Closeable {
     private DataDirectory(Path root, FileChannel lockChannel) {
         this.root = root;
         this.lockChannel = lockChannel;
-        space = new DiskSpace(root);
+        space = new DiskSpace(root, getRecordsDirectory(root));
     }
 
     /** Locks {@code path}, creating it if necessary, and checks its format version. */
@@ -98,6 +98,10 @@ public final class DataDirectory implements Closeable {
     }
 
     public Path getRecordsDirectory() {
+        return getRecordsDirectory(root);
+    }
+
+    public static Path getRecordsDirectory(Path root) {
         return root.resolve("records");
     }
 
@@ -207,7 +211,9 @@ public final class DataDirectory implements Closeable {
     private void quarantineContents(Path parent) throws IOException {
         try (Stream<Path> entries = Files.list(parent)) {
             for (Path entry : entries.toList()) {
-                if (!entry.endsWith(DAMAGED_NAME) && !entry.endsWith("lost+found")) {
+                if (!entry.endsWith(DAMAGED_NAME)
+                        && !entry.endsWith(DiskSpace.RESERVE_NAME)
+                        && !entry.endsWith("lost+found")) {
                     moveToDamagedDirectory(entry, parent);
                 }
             }
