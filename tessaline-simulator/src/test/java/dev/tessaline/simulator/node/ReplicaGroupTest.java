@@ -112,8 +112,27 @@ class ReplicaGroupTest {
     @Test
     @ExpectedToFail(value = "a single vacancy waits for a joiner or a rebalance", withExceptions = AssertionError.class)
     void vacancyInARackOfFourLeavesSharesWithinTenPercent() {
-        createGroupedCluster(12);
-        List<Member> members = cluster.getNode("a1").getView().getMembers();
+        assertVacancyLeavesSharesWithinTenPercent(4);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a single vacancy waits for a joiner or a rebalance", withExceptions = AssertionError.class)
+    void vacancyInARackOfFiveLeavesSharesWithinTenPercent() {
+        assertVacancyLeavesSharesWithinTenPercent(5);
+    }
+
+    @Test
+    void vacancyInARackOfSevenLeavesSharesWithinTenPercent() {
+        assertVacancyLeavesSharesWithinTenPercent(7);
+    }
+
+    /** Uses the server's default of 256 tokens, since the simulator's 4 are uneven in any rack. */
+    private static void assertVacancyLeavesSharesWithinTenPercent(int rackSize) {
+        List<Member> members = SimulatedCluster.create(
+                        1, Member.RACK_COUNT * rackSize, ClusterSettings.DEFAULT.withTokenCount(256))
+                .getNode("a1")
+                .getView()
+                .getMembers();
 
         for (Member leaver :
                 members.stream().filter(member -> member.rack() == 0).toList()) {
@@ -126,7 +145,7 @@ class ReplicaGroupTest {
 
             assertThat(remainingMembers)
                     .allSatisfy(
-                            member -> assertThat(map.getOwnership(member.id())).isLessThan(1.1 / 3));
+                            member -> assertThat(map.getOwnership(member.id())).isLessThan(1.1 / (rackSize - 1)));
         }
     }
 
