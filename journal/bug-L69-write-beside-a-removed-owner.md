@@ -21,6 +21,9 @@ A removal is final, so O never becomes a replica again.
 
 **Fix.** The checker leaves out the owner beside a pending node if a running member knows of its departure, and it does not hold the write. An owner that holds the write counts as both a replica and a holder, as before.
 
+**Review.** A model tester that had not written the change read it, and advised keeping it. It noted that the sentence in P1 is from the fix of T3, not from 0.5.0.
+So P1's count is narrower than in 0.5.0: a removed owner beside its receiver is no longer a current replica.
+
 **Evidence that the check still works.** `P1_DURABLE_WRITE` catches `no-node-majority` at seed 6, `store-without-pending` at seed 3 and `acknowledge-before-sync` at seed 1.
 It also catches the new `owner-beside-pending-not-counted`, which extends the exception to every owner, at seed 6. `HandoffScenarioTest` still catches `clone-refuses-handoff`.
 
