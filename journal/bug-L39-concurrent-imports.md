@@ -26,7 +26,7 @@ Other work kept its load average at 150-215, so the CPU times are the more relia
 | Reports | 0.5.0 | 4.7, 5.3, 3.8 | 19.5, 20.0, 19.7 |
 | Reports | 0.6.0 | 6.7, 7.7, 5.6 | 27.5, 33.5, 28.3 |
 
-One command has up to seven round trips under one deadline. Through a proxy that delayed the nodes' TCP links each way, 2,000 values, reports and restored reports were all imported at 50 and 100 ms, in one run each.
-At 150 ms the reports failed with exit code 1 after a minute, which 0.5.0 imported. They passed with `--request-timeout-ms 4000`.
+One command had up to seven round trips under one deadline. Through a proxy that delayed the nodes' TCP links each way, 2,000 values, reports and restored reports were all imported at 50 and 100 ms, in one run each.
+At 150 ms the reports failed with exit code 1 after a minute, which 0.5.0 imported. They passed with `--request-timeout-ms 4000`, and [a slow command is now split](bug-import-between-distant-nodes.md).
 
 **Tests.** The four cases of `EndedJobTest.twoConcurrentImportsEndWithTheLaterRecord` failed before the fix, and so did those of `aRestoreAndAConcurrentImportEndWithTheLaterRecordOfTheBackup`, and `aRestoreBeatsAConcurrentImportOfAnEarlierReport`. `aLateImportLeavesAnEarlierReportThatAClientHasRestoredAfterADelete` guards against a second store over a client's write.

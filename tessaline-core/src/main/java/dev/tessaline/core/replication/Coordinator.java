@@ -114,7 +114,7 @@ public final class Coordinator implements KeyValueService {
 
     @Override
     public void importRecord(Key key, ImportedRecord record, ClientCall<ImportedRecord.Outcome> call) {
-        new RecordImport(getJobWriter(), operations.timeAdmission(), key, record, call).start();
+        new RecordImport(operations, key, record, call).start();
     }
 
     public JobWriter getJobWriter() {

@@ -2,6 +2,7 @@ package dev.tessaline.core.replication;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tessaline.core.replication.JobWriter.Reservation;
+import dev.tessaline.core.replication.round.RoundTable;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.Key;
@@ -23,30 +24,49 @@ import org.jspecify.annotations.Nullable;
  * <p>An import goes above an open reservation, whose job may have ended. If that job is still running, and has a later record, one of the two
  * sees the other: the first reads the key after its reservation, and the second reads the reservations and the key after its store.
  *
+ * <p>If the store or its refusal was slow, the steps after it would miss the deadline. The node then answers with the same reservation
+ * and the next step, and continues there when the command repeats that.
+ *
  * <pre>
- * timestamp: 8 | write id: 8 | source replicated round: 8 | conclusive: 1 | hash of those, the key and the record: 8
+ * timestamp: 8 | write id: 8 | source replicated round: 8 | next step, conclusive: 1 | hash of those, the key and the record: 8
  * </pre>
  */
 final class RecordImport {
     private static final int RESERVATION_BYTES = 4 * Long.BYTES + 1;
+    private static final int CONCLUSIVE_FLAG = 1;
+
+    /** A store takes at least one round trip, and a read and another reservation take four. */
+    private static final int MIN_REMAINING_TIME_FACTOR = 5;
 
     private final JobWriter writer;
     private final TimeAdmission timeAdmission;
     private final Key key;
     private final ImportedRecord record;
     private final ClientCall<ImportedRecord.Outcome> call;
+    private final RoundTable rounds;
+    private final long startNanos;
 
     /** The reservation of the command, under which the record may have been stored. */
     private @Nullable Reservation usedReservation;
 
-    RecordImport(
-            JobWriter writer,
-            TimeAdmission timeAdmission,
-            Key key,
-            ImportedRecord record,
-            ClientCall<ImportedRecord.Outcome> call) {
-        this.writer = writer;
-        this.timeAdmission = timeAdmission;
+    /** What a command with a reservation does first. */
+    private enum Step {
+        STORE(0),
+        CHECK_OTHER_JOBS(1),
+        READ(2);
+
+        final int code;
+
+        Step(int code) {
+            this.code = code;
+        }
+    }
+
+    RecordImport(Operation.Context context, Key key, ImportedRecord record, ClientCall<ImportedRecord.Outcome> call) {
+        this.writer = context.jobWriter();
+        this.timeAdmission = context.timeAdmission();
+        this.rounds = context.rounds();
+        this.startNanos = rounds.getTimeNanos();
         this.key = key;
         this.record = record;
         this.call = call;
@@ -63,6 +83,18 @@ final class RecordImport {
             return;
         }
         usedReservation = reservation;
+        runStep(decodeStep(record.reservation()), reservation);
+    }
+
+    private void runStep(Step step, Reservation reservation) {
+        switch (step) {
+            case STORE -> checkAndStoreRecord(reservation);
+            case CHECK_OTHER_JOBS -> checkOtherJobs();
+            case READ -> readKey();
+        }
+    }
+
+    private void checkAndStoreRecord(Reservation reservation) {
         if (!Versions.isRestored(reservation.version())) {
             storeRecord(reservation);
             return;
@@ -81,10 +113,14 @@ final class RecordImport {
     private void storeRecord(Reservation reservation) {
         var value = new VersionedValue(reservation.version(), record.value(), record.expiresAtMillis());
         writer.storeRecord(key, value, reservation, call.getDeadlineNanos(), failure -> {
-            if (failure == null && reservation.conclusive()) {
-                checkOtherJobs();
+            long nowNanos = rounds.getTimeNanos();
+            Step nextStep = failure == null && reservation.conclusive() ? Step.CHECK_OTHER_JOBS : Step.READ;
+            long remainingNanos = call.getDeadlineNanos() - nowNanos;
+            // A store that has timed out gets its error from the read.
+            if (remainingNanos > 0 && remainingNanos < MIN_REMAINING_TIME_FACTOR * (nowNanos - startNanos)) {
+                call.onSuccess(new ImportedRecord.Reserved(encodeReservation(reservation, nextStep)));
             } else {
-                readKey();
+                runStep(nextStep, reservation);
             }
         });
     }
@@ -176,7 +212,8 @@ final class RecordImport {
                 OptionalLong.empty(),
                 call.getDeadlineNanos(),
                 Callback.of(
-                        reservation -> call.onSuccess(new ImportedRecord.Reserved(encodeReservation(reservation))),
+                        reservation ->
+                                call.onSuccess(new ImportedRecord.Reserved(encodeReservation(reservation, Step.STORE))),
                         this::reportFailure));
     }
 
@@ -188,12 +225,12 @@ final class RecordImport {
         call.onFailure(usedReservation != null ? new RequestException(RequestException.Kind.UNCERTAIN) : cause);
     }
 
-    private byte[] encodeReservation(Reservation reservation) {
+    private byte[] encodeReservation(Reservation reservation, Step nextStep) {
         ByteBuffer buffer = ByteBuffer.allocate(RESERVATION_BYTES)
                 .putLong(reservation.version().timestampMicros())
                 .putLong(reservation.version().writeId())
                 .putLong(reservation.sourceReplicatedRound())
-                .put((byte) (reservation.conclusive() ? 1 : 0));
+                .put((byte) ((reservation.conclusive() ? CONCLUSIVE_FLAG : 0) | (nextStep.code << 1)));
         long hash = Hashing.xxh3_64()
                 .hashStream()
                 .putBytes(buffer.array())
@@ -211,8 +248,18 @@ final class RecordImport {
             return null;
         }
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
-        var reservation =
-                new Reservation(new Version(buffer.getLong(), buffer.getLong()), buffer.getLong(), buffer.get() != 0);
-        return Arrays.equals(encodeReservation(reservation), bytes) ? reservation : null;
+        var reservation = new Reservation(
+                new Version(buffer.getLong(), buffer.getLong()),
+                buffer.getLong(),
+                (buffer.get() & CONCLUSIVE_FLAG) != 0);
+        return Arrays.equals(encodeReservation(reservation, decodeStep(bytes)), bytes) ? reservation : null;
+    }
+
+    /** An unknown code gives a step whose encoding differs from {@code reservation}. */
+    private static Step decodeStep(byte[] reservation) {
+        return Arrays.stream(Step.values())
+                .filter(step -> step.code == reservation[3 * Long.BYTES] >> 1)
+                .findFirst()
+                .orElse(Step.STORE);
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessaline.core.replication.ImportedRecord;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.simulator.environment.NetworkConditions;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.replication.StaticCluster.TestNode;
 import java.nio.charset.StandardCharsets;
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The order and the reservations of IMPORTRECORD. */
 class ImportTest extends CoordinatorFixture {
@@ -56,6 +59,38 @@ class ImportTest extends CoordinatorFixture {
         cluster.awaitResult(startImport(first, "ended", endedReservation));
 
         assertThat(cluster.awaitResult(first.get(KEY))).isEqualTo("later");
+    }
+
+    /** A restored report takes the most round trips, and a store that a purge has outdated needs another reservation. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReportIsImportedWithAOneWayDelayOf150Millis(boolean outdatedByPurge) {
+        if (!outdatedByPurge) {
+            cluster.awaitResult(first.setNewer(KEY, START_MILLIS - 9000, "deleted"));
+            cluster.awaitResult(first.delete(KEY));
+        }
+        Duration delay = Duration.ofMillis(150);
+        network.setConditions(NetworkConditions.RELIABLE.withDelay(delay, delay));
+
+        ImportedRecord.Outcome outcome = new ImportedRecord.Reserved(NO_RESERVATION);
+        while (outcome instanceof ImportedRecord.Reserved(byte[] reservation)) {
+            var record = new ImportedRecord(
+                    "imported".getBytes(StandardCharsets.UTF_8),
+                    VersionedValue.NO_EXPIRY,
+                    OptionalLong.of(START_MILLIS - 60_000),
+                    reservation);
+            outcome =
+                    cluster.awaitResult(first.startRequest(call -> first.coordinator.importRecord(KEY, record, call)));
+            if (outdatedByPurge) {
+                for (TestNode node : List.of(first, second, third)) {
+                    node.replicatedRound = (START_MILLIS - 50_000) * 1000;
+                    node.purgedRound = node.replicatedRound;
+                }
+            }
+        }
+
+        assertThat(outcome).isEqualTo(new ImportedRecord.Finished(true));
+        assertThat(cluster.awaitResult(first.get(KEY))).isEqualTo("imported");
     }
 
     @Test
