@@ -10,6 +10,8 @@ The running backup completes between the pruning's listing and its cancellation.
 **Fix.** Both sides write first and read second. The pruning deletes `.started`, and cancels only if it then finds no manifest. The backup writes its manifest, and fails if its `.started` is then gone and a later backup is complete.
 
 **What a wrong clock can still do.** It can make the running backup of another cluster in the same location fail, with exit code 1. No time decides which complete backups are kept: sequence numbers do.
+That stays open, and `PrunerTest.aRunningBackupCompletesAlthoughTheClockOfAnotherClusterIsDaysAhead` is expected to fail. A running backup and that of a lost cluster leave the same files, so only a time can tell them apart.
+Two later backups of one cluster that are a day apart would measure it on one clock, but a location that keeps less than a day of backups never has them, and the lost cluster's files would stay again. Nothing was built.
 
 **Cost.** A backup that is overtaken during its last requests can report a failure although it stays complete.
 

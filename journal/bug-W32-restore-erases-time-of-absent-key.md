@@ -4,8 +4,9 @@ Found by a model tester of the fix of [W30](bug-W30-times-miss-restored-reports.
 
 **Cause.** If a key is absent in both the cluster and the backup, a restore may still store the backup's record, whose version has the backup's event time. It copied only an existing job time, and the replaced record had none.
 
-**Fix.** The restore reads the time of such a key, and stores it as the job time of the new record. A key without any record, which all times select, gets a time within the restore's.
+**Fix.** The restore reads the time of such a key, and stores it as the job time of the new record. A key without any record, which all times select, gets a job time that says so.
+At first it got a time within the restore's, and a model reviewer saw that a correct restore with other times then skipped it.
 
 **Cost.** One or two more reads and a hidden record for each such key with reports.
 
-**Test.** The three cases of `EndedJobTest.aRestoreOfAnExpiredReportKeepsTheTimeOfAnAbsentKey` failed before the fix.
+**Test.** The three cases of `EndedJobTest.aRestoreOfAnExpiredReportKeepsTheTimeOfAnAbsentKey` failed before the fix, and `RestoreSelectionTest.aKeyWithoutARecordStaysSelectedByAllTimesAfterARestoreOfAnExpiredReport` with its first form.

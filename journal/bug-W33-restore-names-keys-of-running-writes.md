@@ -9,3 +9,7 @@ Found by a model tester of the change to [W21](bug-W21-times-miss-writes-above-f
 **Cost.** One request timeout for each batch of up to 1,024 keys that has such a key.
 
 **Test.** `EndedJobTest.aRestoreNamesNoKeyWhoseWriteTimeARunningSetHasReplaced` failed before the fix.
+
+**The fix could hide a bad value.** A model reviewer saw that an earlier `UNCERTAIN` write also changes the record, if only the second read meets it. The key then stayed unnamed, with exit code 0.
+Only one replica is outside the first read's quorum, so that explains one change. A changed record of unknown write time is now read a third time, which costs its batch another timeout.
+`RestoreSelectionTest.aRestoreNamesAKeyWhoseEarlierFailedSetAppearsBetweenItsReads` failed before that.

@@ -36,6 +36,12 @@ import org.jspecify.annotations.Nullable;
 public final class KeyReplacer {
     private static final int MAX_RUNNING_KEY_COUNT = 64;
 
+    /** One change of a record can be an earlier UNCERTAIN write, which only the replica held that the first read left out. */
+    private static final int MAX_DEFERRAL_COUNT = 2;
+
+    /** The job time of an absent key whose time was unknown when a restore gave it a record. All bounds still select it. */
+    private static final long UNDATED_MICROS = Long.MIN_VALUE;
+
     private static final int MAX_ATTEMPT_COUNT = 20;
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
@@ -50,6 +56,7 @@ public final class KeyReplacer {
      * @param undatedCount the replaced keys that had no value and no report history, so that the selection's times did not apply
      * @param undecidedCount the keys that differ from the backup and were left, because the time of their last write is unknown
      * @param undecidedKeys the first {@link #MAX_LISTED_KEY_COUNT} of those
+     * @param unfinishedCount the other keys that differ from the backup and were left, and that an import or restore may still store
      */
     public record Result(
             long matchedCount,
@@ -57,11 +64,13 @@ public final class KeyReplacer {
             long latestReplacedMicros,
             long undatedCount,
             long undecidedCount,
-            List<String> undecidedKeys) {
+            List<String> undecidedKeys,
+            long unfinishedCount) {
         public static final int MAX_LISTED_KEY_COUNT = 100;
 
-        public static final Result EMPTY = new Result(0, 0, 0, 0, 0, List.of());
-        static final Result UNCHANGED_KEY = new Result(1, 0, 0, 0, 0, List.of());
+        public static final Result EMPTY = new Result(0, 0, 0, 0, 0, List.of(), 0);
+        static final Result UNCHANGED_KEY = new Result(1, 0, 0, 0, 0, List.of(), 0);
+        static final Result UNFINISHED_KEY = new Result(1, 0, 0, 0, 0, List.of(), 1);
 
         public Result add(Result other) {
             return new Result(
@@ -74,7 +83,8 @@ public final class KeyReplacer {
                             ? undecidedKeys
                             : Stream.concat(undecidedKeys.stream(), other.undecidedKeys.stream())
                                     .limit(MAX_LISTED_KEY_COUNT)
-                                    .toList());
+                                    .toList(),
+                    unfinishedCount + other.unfinishedCount);
         }
     }
 
@@ -98,7 +108,8 @@ public final class KeyReplacer {
 
         boolean isUndated(JobRead read, WriteTimes times) {
             return read.getStoredRecord().value() == null
-                    || (read.isForgettable() && times.timesMicros().getLast() < startMicros);
+                    || (read.isForgettable() && times.timesMicros().getLast() < startMicros)
+                    || (read.isAbsent() && times.timesMicros().getLast() == UNDATED_MICROS);
         }
 
         /** Returns the time within the bounds by which the key counts as changed, if it does. */
@@ -135,7 +146,7 @@ public final class KeyReplacer {
                     && stored.purgedRound() <= stored.time().latestMicros();
         }
 
-        private boolean isWithinBounds(long timeMicros) {
+        public boolean isWithinBounds(long timeMicros) {
             return minTimestampMicros <= timeMicros && timeMicros <= maxTimestampMicros;
         }
     }
@@ -172,8 +183,8 @@ public final class KeyReplacer {
         /** Whether the last attempt stored the key under a conclusive reservation. */
         boolean stored;
 
-        /** The timestamp of the first record whose write time was unknown. */
-        OptionalLong undecidedTimestampMicros = OptionalLong.empty();
+        /** The timestamps of the successive records whose write times were unknown. */
+        final List<Long> undecidedTimestampsMicros = new ArrayList<>();
 
         /** Whether the key is read again after the request timeout, since a running SET or DEL looks like a failed one. */
         boolean deferred;
@@ -237,23 +248,23 @@ public final class KeyReplacer {
         boolean excluded = !same && !reserved && selectedMicros.isEmpty();
         if (state.result == null) {
             boolean undecided = excluded && selection.isUndecided(times);
-            if (undecided && state.undecidedTimestampMicros.isEmpty()) {
-                state.undecidedTimestampMicros = OptionalLong.of(stored.getTimestampMicros());
+            boolean changed = !state.undecidedTimestampsMicros.contains(stored.getTimestampMicros());
+            if (undecided && changed && state.undecidedTimestampsMicros.size() < MAX_DEFERRAL_COUNT) {
+                state.undecidedTimestampsMicros.add(stored.getTimestampMicros());
                 state.deferred = true;
                 completion.onComplete(null);
                 return;
             }
-            // A record that has changed since the first read was written during the command.
-            if (undecided
-                    && (state.undecidedTimestampMicros.getAsLong() == stored.getTimestampMicros()
-                            || selection.startMicros() <= selection.maxTimestampMicros())) {
+            // A record that has changed after every read was written during the command.
+            if (undecided && (!changed || selection.startMicros() <= selection.maxTimestampMicros())) {
                 state.result =
-                        new Result(1, 0, 0, 0, 1, List.of(state.expected.key().toString()));
+                        new Result(1, 0, 0, 0, 1, List.of(state.expected.key().toString()), 0);
             } else if (same || excluded) {
-                state.result = Result.UNCHANGED_KEY;
+                state.result = excluded && read.hasOpenReservation() ? Result.UNFINISHED_KEY : Result.UNCHANGED_KEY;
             } else {
                 long replacedMicros = stored.value() == null ? 0 : stored.getTimestampMicros();
-                state.result = new Result(1, 1, replacedMicros, selection.isUndated(read, times) ? 1 : 0, 0, List.of());
+                state.result =
+                        new Result(1, 1, replacedMicros, selection.isUndated(read, times) ? 1 : 0, 0, List.of(), 0);
                 state.selectedMicros = selectedMicros;
             }
         }
@@ -288,15 +299,19 @@ public final class KeyReplacer {
                 selection.maxTimestampMicros() == Long.MAX_VALUE
                         ? dueMicros
                         : Math.min(dueMicros, Math.min(read.getPastMicros(), selection.maxTimestampMicros())),
-                same ? findKeptMicros(read, times, selectedMicros) : state.selectedMicros,
+                same ? findKeptMicros(read, times, selection, selectedMicros) : state.selectedMicros,
                 calls.createDeadlineNanos(),
                 Callback.of(onReserved, completion::onComplete));
     }
 
     /** Returns the time that an absent key keeps if the job writes it only to store the backup's record of its absence. */
-    private static OptionalLong findKeptMicros(JobRead read, WriteTimes times, OptionalLong selectedMicros) {
+    private static OptionalLong findKeptMicros(
+            JobRead read, WriteTimes times, Selection selection, OptionalLong selectedMicros) {
         if (!read.isAbsent()) {
             return OptionalLong.empty();
+        }
+        if (selection.isUndated(read, times)) {
+            return OptionalLong.of(UNDATED_MICROS);
         }
         return selectedMicros.isEmpty() && times.known()
                 ? OptionalLong.of(times.timesMicros().getLast())

@@ -6,6 +6,7 @@ import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.repair.persistence.RestoreMarker;
 import dev.tessaline.core.repair.protocol.PurgeProtocol;
 import dev.tessaline.core.repair.protocol.RepairException;
+import dev.tessaline.core.repair.protocol.RestoreStart;
 import dev.tessaline.core.repair.protocol.UnfinishedRestore;
 import dev.tessaline.core.repair.pull.PullContext;
 import dev.tessaline.core.ring.RangeSet;
@@ -114,6 +115,16 @@ public final class LocalRestore {
     /** Returns the number of the latest restore that this node knows to have ended, or 0. */
     public long getEndedNumber() {
         return marker.getEndedNumber();
+    }
+
+    /** Returns when the latest restore that this node knows of ran. */
+    public @Nullable RestoreStart getLastStart() {
+        return marker.getLastStart();
+    }
+
+    /** Records when the command ran that has called {@link #begin}. Peers learn it from this node. */
+    public void recordStart(RestoreStart start) {
+        marker.recordStart(start);
     }
 
     /**

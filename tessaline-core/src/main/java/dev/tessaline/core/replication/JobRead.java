@@ -42,12 +42,16 @@ public final class JobRead {
                 : Versions.hasSameContents(current, expected);
     }
 
+    /** Returns whether the store of a running or ended job may still replace the key's record. */
+    public boolean hasOpenReservation() {
+        return reservations.getOpenMicros() >= (stored.value() == null ? 0 : stored.getTimestampMicros());
+    }
+
     /** A key that reads like {@code expected} may still precede an ended job's store, lack a report history, or depend on the clock. */
     public boolean needsWrite(VersionedValue expected) {
         VersionedValue current = stored.value();
         boolean needsHistory = expected.version().hasReportHistory();
-        long storedMicros = current == null ? 0 : stored.getTimestampMicros();
-        if (!hasSameState(expected) || reservations.getOpenMicros() >= storedMicros) {
+        if (!hasSameState(expected) || hasOpenReservation()) {
             return true;
         }
         if (current == null || current.version().isPendingErasure()) {

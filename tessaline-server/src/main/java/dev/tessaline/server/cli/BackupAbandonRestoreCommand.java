@@ -17,7 +17,7 @@ final class BackupAbandonRestoreCommand extends ClientCommand {
     void runCommand(NodeClient client) throws IOException, InterruptedException {
         List<String> backupIds;
         try {
-            backupIds = BackupJob.abandonRestores(new BackupCluster(client, this::createClient));
+            backupIds = BackupJob.abandonRestores(new BackupCluster(client, this::createClient), System.err::println);
         } catch (JobException failure) {
             throw new CommandException(String.valueOf(failure.getMessage()));
         }

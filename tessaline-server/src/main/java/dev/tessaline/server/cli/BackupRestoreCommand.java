@@ -68,7 +68,7 @@ final class BackupRestoreCommand extends ClientCommand {
             Manifest backup = new Repository(job.store()).findManifest(id);
             var cluster = new BackupCluster(client, this::createClient);
             if (pattern == null) {
-                job.restoreCluster(cluster, backup);
+                job.restoreCluster(cluster, backup, fetchTimeMicros(client));
                 return "Restored backup %s: %s.".formatted(backup.id(), BackupJobRunner.describeContents(backup));
             }
             KeyReplacer.Result result =
@@ -81,6 +81,7 @@ final class BackupRestoreCommand extends ClientCommand {
             }
             String summary = summarizeReplacements(backup, result);
             checkNoUndecidedKeys(result, summary);
+            checkNoUnfinishedWrites(result, cluster.getDownNames(), summary);
             return summary;
         });
     }
@@ -96,6 +97,19 @@ final class BackupRestoreCommand extends ClientCommand {
                     result.undecidedCount(),
                     result.undecidedKeys().size(),
                     String.join("\n  ", result.undecidedKeys()),
+                    summary));
+        }
+    }
+
+    /** Throws if the command has left keys of which one of {@code downNames} may hold the only copy of an interrupted job's write. */
+    static void checkNoUnfinishedWrites(KeyReplacer.Result result, List<String> downNames, String summary) {
+        if (result.unfinishedCount() > 0 && !downNames.isEmpty()) {
+            throw new CliException(String.format(
+                    Locale.ROOT,
+                    "%,d keys are left unchanged, but have an unfinished write of an import or restore, which a DOWN node may hold: %s. "
+                            + "Those values can appear when it returns, so repeat this command once it is ready and has been repaired, or once it is removed.%n%s",
+                    result.unfinishedCount(),
+                    String.join(", ", downNames),
                     summary));
         }
     }

@@ -4,6 +4,7 @@ import static dev.tessaline.server.backup.TestBackups.createBackup;
 import static dev.tessaline.server.backup.TestBackups.createValue;
 import static dev.tessaline.server.backup.TestBackups.readBackup;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.core.store.Key;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PrunerTest {
     private final MemoryStore store = new MemoryStore();
@@ -287,6 +289,21 @@ class PrunerTest {
             }
         }
         assertThat(successes).containsExactly(false, true);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only the times in the ids tell a running backup from that of a lost cluster",
+            withExceptions = AssertionError.class)
+    void aRunningBackupCompletesAlthoughTheClockOfAnotherClusterIsDaysAhead() throws Exception {
+        Manifest running = new Repository(store).startBackup("cluster", Instant.EPOCH, true);
+        Manifest ahead = new Repository(store).startBackup("other", Instant.EPOCH.plus(Duration.ofDays(2)), true);
+        TestBackups.completeBackup(store, ahead, createRecords(1));
+
+        keepLatest(store);
+
+        assertThatCode(() -> TestBackups.completeBackup(store, running, createRecords(0)))
+                .doesNotThrowAnyException();
     }
 
     @Test

@@ -1000,23 +1000,8 @@ class EndedJobTest {
         scheduleTask(1_000_000, rule::release);
 
         assertThat(replaceKey(new KeyReplacer.Selection(minMicros, maxMicros, false, getTimeMillis() * 1000)))
-                .isEqualTo(new KeyReplacer.Result(1, 0, 0, 0, 0, List.of()));
+                .isEqualTo(new KeyReplacer.Result(1, 0, 0, 0, 0, List.of(), 0));
         assertThat(readAfterDelayedStores()).isEqualTo("client");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "a load keeps the versions of the backup, and stores no job time",
-            withExceptions = AssertionError.class)
-    void theTimesOfARestoreFindTheValueOfARestoreOfTheWholeCluster() {
-        long minMicros = getMinDueMicros();
-        var driver = new RestoreDriver(cluster, List.of(new KeyedValue(KEY, createReport(1000, "wrong"))));
-        driver.begin();
-        driver.complete();
-
-        replaceKey(new KeyReplacer.Selection(minMicros, getTimeMillis() * 1000, false, getTimeMillis() * 1000));
-
-        assertThat(readAfterDelayedStores()).isEqualTo("good");
     }
 
     @Test
@@ -1140,7 +1125,9 @@ class EndedJobTest {
         long laterMicros = (getTimeMillis() + 1000) * 1000;
         assertThat(replaceKey(new KeyReplacer.Selection(laterMicros, Long.MAX_VALUE, false, laterMicros)))
                 .as("with times after every write")
-                .isEqualTo(new KeyReplacer.Result(1, 0, 0, 0, 0, List.of()));
+                .usingRecursiveComparison()
+                .ignoringFields("unfinishedCount")
+                .isEqualTo(new KeyReplacer.Result(1, 0, 0, 0, 0, List.of(), 0));
         replaceKey(KeyReplacer.Selection.ALL);
         assertThat(readAfterDelayedStores()).isEqualTo("good");
     }

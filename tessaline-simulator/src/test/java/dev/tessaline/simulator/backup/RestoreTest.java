@@ -12,6 +12,7 @@ import dev.tessaline.core.health.Problem;
 import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.node.status.ProblemFinder;
+import dev.tessaline.core.repair.protocol.RestoreStart;
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.Coordinator;
 import dev.tessaline.core.replication.EventTimeWrite;
@@ -226,6 +227,24 @@ class RestoreTest {
 
         driver.complete();
         assertThat(collectReadFailures("a2")).isEmpty();
+    }
+
+    @Test
+    void theStartOfARestoreOutlastsRestartsAndItsNodes() {
+        beginRestore(1, 3);
+        var start = new RestoreStart(RestoreDriver.BACKUP_ID, 1234);
+        RestoreDriver.getRestore(cluster.getNode("a1")).recordStart(start);
+        driver.complete();
+        cluster.join("a2");
+        cluster.awaitSettled();
+        cluster.leave("a1");
+        cluster.awaitSettled();
+
+        cluster.getNode("a2").restart();
+        cluster.awaitSettled();
+
+        assertThat(RestoreDriver.getRestore(cluster.getNode("a2")).getLastStart())
+                .isEqualTo(start);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.tessaline.core.repair.persistence;
 
+import dev.tessaline.core.repair.protocol.RestoreStart;
 import dev.tessaline.core.repair.protocol.RestoreStatus;
 import dev.tessaline.core.repair.protocol.UnfinishedRestore;
 import dev.tessaline.core.replication.context.LoadFence;
@@ -34,6 +35,7 @@ public final class RestoreMarker {
     private static final Duration SUSPENSION_TIMEOUT = Duration.ofMinutes(10);
     private static final String KEY = "repair/v1/restore";
     private static final String ENDED_KEY = "repair/v1/ended-restore";
+    private static final String START_KEY = "repair/v1/restore-start";
 
     private final MetadataStore metadata;
     private final Clock clock;
@@ -45,6 +47,7 @@ public final class RestoreMarker {
     private long number;
 
     private long endedNumber;
+    private @Nullable RestoreStart lastStart;
 
     /** Whether the marker stems only from sources that had loaded their ranges. It then refuses no read, and allows no load. */
     private boolean complete;
@@ -68,6 +71,8 @@ public final class RestoreMarker {
         this.fence = fence;
         byte[] storedNumber = metadata.load(ENDED_KEY).get(ENDED_KEY);
         this.endedNumber = storedNumber == null ? 0 : new WireReader(storedNumber).readVarLong();
+        byte[] storedStart = metadata.load(START_KEY).get(START_KEY);
+        this.lastStart = storedStart == null ? null : RestoreStart.decode(new WireReader(storedStart));
         byte[] stored = metadata.load(KEY).get(KEY);
         if (stored != null) {
             var reader = new WireReader(stored);
@@ -84,6 +89,20 @@ public final class RestoreMarker {
     /** Returns the number of the latest restore that is known to have ended, or 0. */
     public long getEndedNumber() {
         return endedNumber;
+    }
+
+    public @Nullable RestoreStart getLastStart() {
+        return lastStart;
+    }
+
+    /** Takes the start of a restore from its command or from a peer, unless a later one is recorded. Peers make up for a failed write. */
+    public void recordStart(@Nullable RestoreStart start) {
+        if (start != null && (lastStart == null || start.timeMicros() > lastStart.timeMicros())) {
+            lastStart = start;
+            var batch = new MetadataBatch();
+            batch.put(START_KEY, start);
+            metadata.write(batch, _ -> {});
+        }
     }
 
     /** Refuses purges until {@link #resumePurges}, or until the command {@code id} has been silent for ten minutes. */
@@ -104,7 +123,7 @@ public final class RestoreMarker {
 
     /** Returns null if this node knows of no restore. */
     public @Nullable RestoreStatus findStatus() {
-        return restore == null && endedNumber == 0 ? null : new RestoreStatus(endedNumber, restore, number);
+        return restore == null && endedNumber == 0 ? null : new RestoreStatus(endedNumber, restore, number, lastStart);
     }
 
     public @Nullable String getBackupId() {

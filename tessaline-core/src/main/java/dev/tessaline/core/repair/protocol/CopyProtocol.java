@@ -70,7 +70,7 @@ public final class CopyProtocol {
         private static final UnfinishedRestore NO_RESTORE = new UnfinishedRestore("", 0);
 
         /** Stands for a null {@code restoreStatus} that a fence follows. */
-        private static final RestoreStatus NO_STATUS = new RestoreStatus(0, null, 0);
+        private static final RestoreStatus NO_STATUS = new RestoreStatus(0, null, 0, null);
 
         static Description decode(WireReader reader) {
             return new Description(

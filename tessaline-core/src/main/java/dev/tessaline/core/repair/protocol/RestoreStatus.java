@@ -11,13 +11,19 @@ import org.jspecify.annotations.Nullable;
  * @param endedNumber the latest restore that has finished or was abandoned, or 0
  * @param restore the unfinished one, even if the node has loaded all its ranges
  * @param number that of {@code restore}, or 0 if release 0.5.0 or earlier began it
+ * @param lastStart of the latest restore that was allowed to load, unless release 0.5.0 or earlier ran it
  */
-public record RestoreStatus(long endedNumber, @Nullable UnfinishedRestore restore, long number) implements Encodable {
+public record RestoreStatus(
+        long endedNumber,
+        @Nullable UnfinishedRestore restore,
+        long number,
+        @Nullable RestoreStart lastStart) implements Encodable {
     static RestoreStatus decode(WireReader reader) {
         return new RestoreStatus(
                 reader.readVarLong(),
                 reader.readBoolean() ? UnfinishedRestore.decode(reader) : null,
-                reader.readVarLong());
+                reader.readVarLong(),
+                reader.readBoolean() ? RestoreStart.decode(reader) : null);
     }
 
     @Override
@@ -28,5 +34,9 @@ public record RestoreStatus(long endedNumber, @Nullable UnfinishedRestore restor
             restore.encode(writer);
         }
         writer.writeVarLong(number);
+        writer.writeBoolean(lastStart != null);
+        if (lastStart != null) {
+            lastStart.encode(writer);
+        }
     }
 }

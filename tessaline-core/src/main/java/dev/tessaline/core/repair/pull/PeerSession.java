@@ -144,6 +144,7 @@ public final class PeerSession implements LocalCopy.Writer {
             UnfinishedRestore restore = status == null ? description.unfinishedRestore() : status.restore();
             if (status != null) {
                 marker.recordEndedRestore(status.endedNumber());
+                marker.recordStart(status.lastStart());
             }
             Completion onRecorded = failure -> continueIfOpen(failure, () -> inheritFence(description, onReply));
             if (restore != null && priority == Priority.TRANSFER) {

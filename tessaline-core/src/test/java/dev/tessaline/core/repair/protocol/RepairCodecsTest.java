@@ -59,7 +59,7 @@ class RepairCodecsTest {
                             List.of(),
                             false,
                             null,
-                            new RestoreStatus(1, new UnfinishedRestore("backup", 7), 2),
+                            new RestoreStatus(1, new UnfinishedRestore("backup", 7), 2, new RestoreStart("backup", 8)),
                             0),
                     CopyProtocol.Description::decode),
             new Sample(

@@ -1,6 +1,7 @@
 package dev.tessaline.server.backup.job;
 
 import dev.tessaline.core.backup.KeyReplacer;
+import dev.tessaline.core.repair.protocol.RestoreStart;
 import dev.tessaline.core.replication.JobWriter;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.RangeSet;
@@ -22,14 +23,18 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.DoubleAdder;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -111,7 +116,7 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
             }
             if (System.nanoTime() - startNanos > PhaseRunner.PROGRESS_TIMEOUT.toNanos()) {
                 throw new JobException(
-                        "no member has answered for %d s, so a restore during this backup cannot be excluded; repeat the command"
+                        "no member has answered for %d s, so it is unknown whether a restore has run; repeat the command"
                                 .formatted(PhaseRunner.PROGRESS_TIMEOUT.toSeconds()));
             }
             Thread.sleep(POLL_INTERVAL);
@@ -146,21 +151,22 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
         checkNoDamage(backup, phase.getResults().stream().flatMap(result -> result.damage().stream()));
     }
 
-    /** Loads {@code backup} into a cluster that is empty, or whose unfinished restore is of it or has loaded nothing. */
-    public void restoreCluster(BackupCluster cluster, Manifest backup) throws IOException, InterruptedException {
+    /** Loads {@code backup} into a cluster that is empty, or whose unfinished restore is of it or has loaded nothing. {@code startMicros} is the cluster time. */
+    public void restoreCluster(BackupCluster cluster, Manifest backup, long startMicros)
+            throws IOException, InterruptedException {
         var control = new RestoreControl(cluster);
         Collection<ReplicaSummary> summaries = fetchAllSummaries(cluster, control::inspectMember);
         long initialPurgedRound = checkRestorable(summaries, backup);
         control.selectRestoreRun(findRestoringIds(summaries).stream().allMatch(backup.id()::equals));
         long endedNumber = getEndedRestoreNumber(summaries);
-        var beginRequest =
-                new BackupRequest(BackupRequest.Kind.BEGIN_RESTORE, backup.id(), initialPurgedRound, endedNumber + 1);
+        var beginRequest = new BackupRequest(
+                BackupRequest.Kind.BEGIN_RESTORE, backup.id(), initialPurgedRound, endedNumber + 1, startMicros);
         // Reports may arrive from here on. Until the backup is verified, the members allow no load, so another can
         // replace it.
         boolean prepares =
                 summaries.stream().allMatch(summary -> summary.fencingWrites() && summary.restoreRunId() != null);
-        var prepareRequest =
-                new BackupRequest(BackupRequest.Kind.PREPARE_RESTORE, backup.id(), initialPurgedRound, endedNumber + 1);
+        var prepareRequest = new BackupRequest(
+                BackupRequest.Kind.PREPARE_RESTORE, backup.id(), initialPurgedRound, endedNumber + 1, startMicros);
         sendToAllMembers(cluster, control, prepares ? prepareRequest : beginRequest);
         try {
             verifyOnNodes(cluster, backup);
@@ -212,8 +218,9 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
         }
     }
 
-    /** Ends every unfinished restore, so that the keys that it has not loaded read as absent. Returns the backup ids. */
-    public static List<String> abandonRestores(BackupCluster cluster) throws IOException, InterruptedException {
+    /** Ends every unfinished restore, so that the keys that it has not loaded read as absent. Returns the backup ids. {@code waitListener} gets a description of each new reason for waiting. */
+    public static List<String> abandonRestores(BackupCluster cluster, Consumer<String> waitListener)
+            throws IOException, InterruptedException {
         var control = new RestoreControl(cluster);
         Collection<ReplicaSummary> summaries = fetchAllSummaries(cluster, control::inspectMember);
         if (summaries.stream().anyMatch(summary -> summary.restoreRunId() == null)) {
@@ -226,10 +233,8 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
         // This also ends a restore that has inspected the members, and has yet to begin.
         List<String> backupIds =
                 findRestoringIds(sendToAllMembers(cluster, control, new BackupRequest(BackupRequest.Kind.STOP_LOADS)));
-        while (!backupIds.isEmpty() && !mergeLoads(cluster, control)) {
-            Thread.sleep(POLL_INTERVAL);
-        }
         if (!backupIds.isEmpty()) {
+            awaitMerges(cluster, control, waitListener);
             // A member finishes once per run, and two restores that began together may have left different backups.
             fetchAllSummaries(cluster, member -> {
                 String backupId = cluster.fetchSummary(member, new BackupRequest(BackupRequest.Kind.INSPECT))
@@ -245,11 +250,38 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
     public KeyReplacer.Result restoreKeys(
             BackupCluster cluster, Manifest backup, String pattern, KeyReplacer.Selection selection)
             throws InterruptedException {
+        checkNoEnclosedRestore(cluster, backup, selection);
         if (selection.dryRun() || selection.maxTimestampMicros() == Long.MAX_VALUE) {
             return replaceKeys(cluster, backup, pattern, selection);
         }
         try (var _ = new PurgeSuspension(cluster)) {
             return replaceKeys(cluster, backup, pattern, selection);
+        }
+    }
+
+    /** Refuses times that are meant to undo a restore of the whole cluster, whose records have the earlier times of its backup. */
+    private static void checkNoEnclosedRestore(BackupCluster cluster, Manifest backup, KeyReplacer.Selection selection)
+            throws InterruptedException {
+        if (selection.minTimestampMicros() == Long.MIN_VALUE) {
+            return;
+        }
+        RestoreStart restore = awaitAnySummary(cluster).stream()
+                .flatMap(summary -> Stream.ofNullable(summary.lastRestoreStart()))
+                .max(Comparator.comparingLong(RestoreStart::timeMicros))
+                .orElse(null);
+        if (restore == null
+                || !selection.isWithinBounds(restore.timeMicros())
+                || restore.backupId().equals(backup.id())) {
+            return;
+        }
+        Instant restoreTime = Instant.EPOCH.plus(restore.timeMicros(), ChronoUnit.MICROS);
+        // A later backup of this cluster holds the restored records, so it cannot undo them.
+        if (!backup.clusterId().equals(cluster.getClusterId())
+                || Instant.parse(backup.startTime()).isBefore(restoreTime.truncatedTo(ChronoUnit.SECONDS))) {
+            throw new JobException(
+                    ("the times enclose the restore of backup %s into the whole cluster at %s, whose keys keep the times of that backup and would not be selected; "
+                                    + "nothing was changed. To undo that restore, omit --changed-after. To undo only later writes, give a later --changed-after")
+                            .formatted(restore.backupId(), restoreTime));
         }
     }
 
@@ -270,13 +302,40 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
                 .reduce(KeyReplacer.Result.EMPTY, KeyReplacer.Result::add);
     }
 
-    /** Continues the merges of an abandonment, and returns whether they cover the ring in each rack. */
-    private static boolean mergeLoads(BackupCluster cluster, RestoreControl control) throws IOException {
+    private static void awaitMerges(BackupCluster cluster, RestoreControl control, Consumer<String> waitListener)
+            throws IOException, InterruptedException {
+        String lastDescription = "";
+        // The first round only starts the merges.
+        for (boolean firstRound = true; ; firstRound = false) {
+            Set<String> mergingNames = new ConcurrentSkipListSet<>();
+            if (mergeLoads(cluster, control, mergingNames)) {
+                return;
+            }
+            String description =
+                    "waiting until %s equal to the other replicas; that needs free disk space and the end of moves, see `tessaline status`"
+                            .formatted(
+                                    mergingNames.isEmpty()
+                                            ? "every range is"
+                                            : "the ranges of %s are".formatted(String.join(", ", mergingNames)));
+            if (!firstRound && !description.equals(lastDescription)) {
+                waitListener.accept(description);
+                lastDescription = description;
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    /** Continues the merges of an abandonment, and returns whether they cover the ring in each rack. Adds the unfinished members to {@code mergingNames}. */
+    private static boolean mergeLoads(BackupCluster cluster, RestoreControl control, Set<String> mergingNames)
+            throws IOException {
         Map<Integer, RangeSet> mergedByRack = new ConcurrentHashMap<>();
         fetchAllSummaries(cluster, member -> {
             ReplicaSummary summary = control.sendRequest(member, new BackupRequest(BackupRequest.Kind.MERGE_LOADS));
-            mergedByRack.merge(
-                    member.rack(), RangeSet.of(Objects.requireNonNull(summary.mergedRanges())), RangeSet::union);
+            RangeSet mergedRanges = RangeSet.of(Objects.requireNonNull(summary.mergedRanges()));
+            mergedByRack.merge(member.rack(), mergedRanges, RangeSet::union);
+            if (!mergedRanges.containsAll(RangeSet.of(summary.votingRanges()))) {
+                mergingNames.add(member.name());
+            }
             return summary;
         });
         return Collections.frequency(mergedByRack.values(), RangeSet.ALL) == Member.RACK_COUNT;
@@ -297,7 +356,7 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
     }
 
     private static BackupRequest createFinishRequest(String backupId) {
-        return new BackupRequest(BackupRequest.Kind.FINISH_RESTORE, backupId, 0, 0);
+        return new BackupRequest(BackupRequest.Kind.FINISH_RESTORE, backupId, 0, 0, 0);
     }
 
     private static List<String> findRestoringIds(Collection<ReplicaSummary> summaries) {

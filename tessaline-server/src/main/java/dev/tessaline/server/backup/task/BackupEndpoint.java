@@ -6,8 +6,10 @@ import dev.tessaline.core.backup.RestoreRun;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.node.Node;
+import dev.tessaline.core.repair.protocol.RestoreStart;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.server.admin.Json;
 import dev.tessaline.server.backup.format.FileNames;
 import java.io.Closeable;
@@ -58,7 +60,13 @@ public final class BackupEndpoint implements Closeable {
                 yield runRestoreStep(
                         request,
                         completion -> restore.begin(
-                                backupId, request.initialPurgedRound(), request.restoreNumber(), completion));
+                                backupId,
+                                request.initialPurgedRound(),
+                                request.restoreNumber(),
+                                Completions.continueWith(completion, () -> {
+                                    restore.recordStart(new RestoreStart(backupId, request.restoreStartMicros()));
+                                    completion.onComplete(null);
+                                })));
             }
             case PREPARE_RESTORE -> {
                 String backupId = requireBackupId(request);
@@ -173,6 +181,7 @@ public final class BackupEndpoint implements Closeable {
                 abandonment.getMergedRanges().getRanges(),
                 restoreRun.getId(),
                 restore.getEndedNumber(),
-                restore.isOnlyPrepared());
+                restore.isOnlyPrepared(),
+                restore.getLastStart());
     }
 }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param backupId for BEGIN_RESTORE and FINISH_RESTORE
  * @param initialPurgedRound for BEGIN_RESTORE
  * @param restoreNumber for BEGIN_RESTORE
+ * @param restoreStartMicros for BEGIN_RESTORE, the cluster time at which the command started
  * @param task for RUN_TASK
  * @param answeredChallenge for RUN_TASK, the {@link TaskStatus#permitChallenge} of the last reply, or 0; null from release 0.4.0
  * @param startSeconds for RECORD_BACKUP, the Unix time at which a backup began that is now complete
@@ -22,25 +23,27 @@ public record BackupRequest(
         @Nullable String backupId,
         long initialPurgedRound,
         long restoreNumber,
+        long restoreStartMicros,
         @Nullable Task task,
         @Nullable Long answeredChallenge,
         long startSeconds,
         long runId,
         long previousRunId) {
     public BackupRequest(Kind kind) {
-        this(kind, null, 0, 0, null, null, 0, 0, 0);
+        this(kind, null, 0, 0, 0, null, null, 0, 0, 0);
     }
 
-    public BackupRequest(Kind kind, String backupId, long initialPurgedRound, long restoreNumber) {
-        this(kind, backupId, initialPurgedRound, restoreNumber, null, null, 0, 0, 0);
+    public BackupRequest(
+            Kind kind, String backupId, long initialPurgedRound, long restoreNumber, long restoreStartMicros) {
+        this(kind, backupId, initialPurgedRound, restoreNumber, restoreStartMicros, null, null, 0, 0, 0);
     }
 
     public BackupRequest(Task task, long answeredChallenge) {
-        this(Kind.RUN_TASK, null, 0, 0, task, answeredChallenge, 0, 0, 0);
+        this(Kind.RUN_TASK, null, 0, 0, 0, task, answeredChallenge, 0, 0, 0);
     }
 
     public BackupRequest(Instant backupStartTime) {
-        this(Kind.RECORD_BACKUP, null, 0, 0, null, null, backupStartTime.getEpochSecond(), 0, 0);
+        this(Kind.RECORD_BACKUP, null, 0, 0, 0, null, null, backupStartTime.getEpochSecond(), 0, 0);
     }
 
     public BackupRequest withRun(long newPreviousRunId, long newRunId) {
@@ -49,6 +52,7 @@ public record BackupRequest(
                 backupId,
                 initialPurgedRound,
                 restoreNumber,
+                restoreStartMicros,
                 task,
                 answeredChallenge,
                 startSeconds,

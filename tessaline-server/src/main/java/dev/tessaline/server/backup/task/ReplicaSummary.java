@@ -1,5 +1,6 @@
 package dev.tessaline.server.backup.task;
 
+import dev.tessaline.core.repair.protocol.RestoreStart;
 import dev.tessaline.core.ring.TokenRange;
 import java.util.List;
 import java.util.Set;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param restoreRunId the run that controls its restore; null from release 0.5.0 or earlier
  * @param endedRestoreNumber the latest restore that it knows to have ended, or 0
  * @param restoreOnlyPrepared whether its unfinished restore has yet to allow loads
+ * @param lastRestoreStart of the latest restore that it knows of
  */
 public record ReplicaSummary(
         String clusterId,
@@ -33,4 +35,5 @@ public record ReplicaSummary(
         @Nullable List<TokenRange> mergedRanges,
         @Nullable Long restoreRunId,
         long endedRestoreNumber,
-        boolean restoreOnlyPrepared) {}
+        boolean restoreOnlyPrepared,
+        @Nullable RestoreStart lastRestoreStart) {}

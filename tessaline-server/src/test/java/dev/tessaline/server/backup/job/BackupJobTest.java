@@ -80,7 +80,7 @@ class BackupJobTest {
         Manifest backup = createBackup(Instant.EPOCH);
 
         assertThatThrownBy(() -> runJob((job, cluster) -> {
-                    job.restoreCluster(cluster, backup);
+                    job.restoreCluster(cluster, backup, 0);
                     return backup;
                 }))
                 .hasMessageContainingAll("is damaged", "abandon-restore");
@@ -144,7 +144,8 @@ class BackupJobTest {
                         List.of(),
                         0L,
                         endedRestoreNumber,
-                        false);
+                        false,
+                        null);
         };
     }
 

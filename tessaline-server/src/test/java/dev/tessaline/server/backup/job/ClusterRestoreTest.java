@@ -1,11 +1,14 @@
 package dev.tessaline.server.backup.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.core.backup.KeyReplacer;
+import dev.tessaline.core.repair.protocol.RestoreStart;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.server.admin.Json;
+import dev.tessaline.server.backup.format.FileNames;
 import dev.tessaline.server.backup.format.Manifest;
 import dev.tessaline.server.backup.format.PartSummary;
 import dev.tessaline.server.backup.format.PartWriter;
@@ -21,6 +24,7 @@ import dev.tessaline.server.client.FakeNode;
 import dev.tessaline.server.client.NodeClient;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,6 +36,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The commands around a restore of the whole cluster, on one fake member per rack. */
 @Timeout(60)
@@ -51,6 +57,7 @@ class ClusterRestoreTest {
 
     private volatile String restoringId;
     private volatile long runId;
+    private volatile RestoreStart lastStart;
 
     @BeforeEach
     void startNodes() throws IOException {
@@ -78,10 +85,59 @@ class ClusterRestoreTest {
     void noMemberLoadsBeforeEveryMemberHasBegun() throws Exception {
         beginFailureCount.set(2);
 
-        createJob().restoreCluster(connectCluster(), createManifest(BACKUP_ID, "2"));
+        createJob().restoreCluster(connectCluster(), createManifest(BACKUP_ID, "2"), 0);
 
         assertThat(loadedRacks).containsExactlyInAnyOrder(0, 1, 2);
         assertThat(begunCountsAtLoads).containsOnly(3);
+    }
+
+    /** The restored cluster has the id 1, and its restore ran at 100 s. */
+    @ParameterizedTest
+    @CsvSource({
+        "000002-19700101T000010Z-00000000, 2",
+        "000002-19700101T000200Z-00000000, 2",
+        "000002-19700101T000010Z-00000000, 1"
+    })
+    void timesThatEncloseTheRestoreOfAnotherBackupAreRefused(String backupId, String clusterId) throws Exception {
+        createJob().restoreCluster(connectCluster(), createManifest(BACKUP_ID, "2"), 100_000_000);
+        Manifest backup = createManifest(backupId, clusterId);
+        var selection = new KeyReplacer.Selection(99_000_000, 101_000_000, true, 200_000_000);
+
+        assertThatThrownBy(() -> createJob().restoreKeys(connectCluster(), backup, "*", selection))
+                .hasMessageContainingAll(BACKUP_ID, "1970-01-01T00:01:40Z", "omit --changed-after");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "000001-19700101T000000Z-00000000, 2, 99000000, 101000000",
+        "000002-19700101T000140Z-00000000, 1, 99000000, 101000000",
+        "000002-19700101T000010Z-00000000, 2, 101000000, 102000000",
+        "000002-19700101T000010Z-00000000, 2, 98000000, 99000000",
+        "000002-19700101T000010Z-00000000, 2, , 101000000"
+    })
+    void timesThatCannotMissARestoreAreAccepted(String backupId, String clusterId, Long minMicros, long maxMicros)
+            throws Exception {
+        lastStart = new RestoreStart(BACKUP_ID, 100_000_000);
+        var selection =
+                new KeyReplacer.Selection(minMicros == null ? Long.MIN_VALUE : minMicros, maxMicros, true, 200_000_000);
+
+        assertThat(createJob().restoreKeys(connectCluster(), createManifest(backupId, clusterId), "*", selection))
+                .isEqualTo(KeyReplacer.Result.EMPTY);
+    }
+
+    @Test
+    void anAbandonmentNamesTheMemberThatItWaitsFor() throws Exception {
+        restoringId = BACKUP_ID;
+        loadedRacks.addAll(List.of(0, 1));
+        List<String> descriptions = new CopyOnWriteArrayList<>();
+
+        List<String> backupIds = BackupJob.abandonRestores(connectCluster(), description -> {
+            descriptions.add(description);
+            loadedRacks.add(2);
+        });
+
+        assertThat(backupIds).containsExactly(BACKUP_ID);
+        assertThat(descriptions).singleElement().asString().contains("the ranges of n2 are", "free disk space");
     }
 
     private BackupJob createJob() {
@@ -96,7 +152,12 @@ class ClusterRestoreTest {
                         new DirectoryStore(directory), backupId, "n0", TokenRange.ALL, List.of(), 1024)
                 .finish(Long.MAX_VALUE)
                 .summary();
-        return new Manifest(backupId, clusterId, "1970-01-01T00:00:00Z", 0, List.of(part));
+        return new Manifest(
+                backupId,
+                clusterId,
+                FileNames.findStartTime(backupId).map(Instant::toString).orElseThrow(),
+                0,
+                List.of(part));
     }
 
     private BackupCluster connectCluster() {
@@ -129,7 +190,10 @@ class ClusterRestoreTest {
                 restoringId = request.backupId();
                 runId = request.runId();
             }
-            case BEGIN_RESTORE -> begunRacks.add(rack);
+            case BEGIN_RESTORE -> {
+                begunRacks.add(rack);
+                lastStart = new RestoreStart(request.backupId(), request.restoreStartMicros());
+            }
             default -> {}
         }
         List<TokenRange> loadedRanges = loadedRacks.contains(rack) ? List.of(TokenRange.ALL) : List.of();
@@ -149,6 +213,7 @@ class ClusterRestoreTest {
                 loadedRanges,
                 runId,
                 0,
-                !begunRacks.contains(rack));
+                !begunRacks.contains(rack),
+                lastStart);
     }
 }

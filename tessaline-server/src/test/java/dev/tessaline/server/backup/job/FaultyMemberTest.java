@@ -75,7 +75,7 @@ class FaultyMemberTest {
     void aRestoreIsNotAbandonedBesideAMemberOfRelease050() {
         upgrading = true;
 
-        assertThatThrownBy(() -> BackupJob.abandonRestores(connectCluster()))
+        assertThatThrownBy(() -> BackupJob.abandonRestores(connectCluster(), _ -> {}))
                 .hasMessageContaining("finish the upgrade first");
     }
 
@@ -140,7 +140,8 @@ class FaultyMemberTest {
                     List.of(),
                     upgrading && faulty ? null : 0L,
                     0,
-                    false);
+                    false,
+                    null);
         }
         if (faulty) {
             healthyInspections.release(2);
