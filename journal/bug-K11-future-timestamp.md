@@ -1,6 +1,6 @@
 # K11: a timestamp far in the future hid every report
 
-**Found by** the developers, who had documented it with a manual reset. **Such reports now get an error, and any write resets the key. Late reports after the timestamp remain.**
+**Found by** the developers, who had documented it with a manual reset. **Such reports now get an error, and a reset lasts. Late reports after the timestamp remain.**
 
 **Symptom.** After two racks' clocks had been ahead, `SETNEWER` answered `OK` and was ignored until the stored time. `DEL` did not help, and each `SET` or `DEL` undid the manual reset.
 
@@ -9,6 +9,7 @@
 **Fix.** Three rules, the first two from feature level 4:
 
 - On a key with a report history, a `SET` or `DEL` whose timestamp is beyond the limit on event times is *dated*: its version has the form of a restored report, with cluster time for the event time and a reserved hash.
+  If the replaced record has no date, [neither has the write](bug-L71-L72-writes-under-clocks-that-are-behind.md), so only a restore or an import resets such a key.
 - Any other write at such a timestamp first stores its time in a hidden record, the [date](bug-W20-restore-on-future-timestamp.md) of the key. Without a report history that record is purged like the key's own tombstone.
 - A report that is later than the date goes above the record. Later reports share its timestamp, and event times decide. If the record has no date, the report gets `ERR`. Guessing a date [lost writes](bug-L40-undated-records.md).
 

@@ -6,7 +6,16 @@ Found by a model tester of the job and storage fixes: up to 3,456 keys per run i
 
 **Fix.** It moves only to the reservation of a restored report that it beats, which is normally microseconds above the key. It loses to the job's other writes by event time in any case.
 
-**Limits.** One record holds a key's reservations, so after two interrupted jobs only the higher one counts. The delayed store of the other can then replace a later `RESTOREREPORT`.
-`theFirstOfTwoInterruptedJobsLosesToALaterRestoreReport` is expected to fail. No fix was tried; it needs a reservation record per job.
+**What remains.** One record holds a key's reservations, so after two interrupted jobs only the higher one counts. The delayed store of the other's report can then replace a later `RESTOREREPORT`.
+That command reads the same records as after one killed import, so a local rule must treat both alike:
+
+| Rule | Result |
+|---|---|
+| Move toward any open reservation, within the key's millisecond | Built and undone. It beats the report of the first job, but then one killed import between two concurrent `RESTOREREPORT`s lets the earlier event time win. |
+| Move to the reservation | That is this bug. Nothing less beats the report of a second job, which must be stored at the first job's timestamp. |
+| Refuse beside an open reservation | Every replay after one killed import would fail until that import is repeated. |
+
+A fix needs a new mark in the reservation, and a refusal that only another job or write ends.
+`theFirstOfTwoInterruptedJobsLosesToALaterRestoreReport` and `theSecondOfTwoInterruptedJobsLosesToALaterRestoreReport` are expected to fail. `theLaterOfTwoRestoredReportsWinsAlthoughAnImportIsKilledBetweenThem` failed under the first rule.
 
 **Test.** `EndedJobTest.aRestoreReportAfterAKilledImportHidesNoLaterReport`.

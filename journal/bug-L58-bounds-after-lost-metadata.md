@@ -20,3 +20,4 @@ The fence needs nothing for data of 0.5.0, whose jobs ran in processes that have
 **Cost.** For five minutes after such a recovery, a `SET` or `DEL` on those nodes takes three round trips.
 
 **Tests.** In `SalvagedCopyScenarioTest`, `snapshotFromAfterARecoveryOfThreeSalvagedCopiesRevivesNoPurgedKey` and `theStoreOfAnEndedJobLosesToASetAfterARecoveryOfTheCopiesThatHadItsFence` failed before their fixes.
+`theStoreOfAnEndedJobLosesToASetAfterAStepBackAndARecoveryOfTheCopiesThatHadItsFence` is expected to fail. The `SET` must come after the estimate has passed.

@@ -21,3 +21,4 @@ A timestamp that is ahead by at most 1 s counts too, which is the tolerance of c
 
 **Tests.** The three cases of `EndedJobTest.theTimesOfARestoreFindAWriteAboveAFutureReportByItsTrueTime` failed before the fix. `theTimesOfARestoreLeaveALaterSetAboveAFutureReport` guards the other direction.
 `theTimesOfARestoreFindAValueAboveAFutureReportWhoseImportDiedAfterItsStore` and `aRestoreNamesAKeyWhoseWriteTimeAFailedSetHasReplaced` cover the later changes; before them, both keys stayed without a message.
+`FutureTimestampTest.theTimesOfARestoreFindASetFromBeforeAnUpgradeAfterItsFutureTimestampHasPassed` is expected to fail.

@@ -4,7 +4,7 @@ Found by a model tester of the fix of [L59](bug-L59-backup-reuses-other-restored
 
 **Cause.** A header's fingerprint hashes the XOR of write id and expiry, and the two write ids differed in the same few bits as the expiries.
 
-**Fix.** The fingerprint of a restored report in a backup also hashes the expiry by itself. Repair hashes the same XOR; that was not examined.
+**Fix.** The fingerprint of a restored report in a backup also hashes the expiry by itself. Repair had [the same mistake](bug-H71-replicas-differ-on-a-hidden-record.md).
 
 **Cost.** None.
 

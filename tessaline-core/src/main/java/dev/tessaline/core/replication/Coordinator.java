@@ -7,6 +7,9 @@ import dev.tessaline.core.replication.context.ReservationFence;
 import dev.tessaline.core.replication.replica.Replica;
 import dev.tessaline.core.replication.round.RoundTable;
 import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.RecordBuffer;
@@ -14,6 +17,8 @@ import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.wire.Empty;
 import java.time.Duration;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * Runs client requests against the replicas of their keys. Any node coordinates any key. Confined to one data loop.
@@ -126,6 +131,34 @@ public final class Coordinator implements KeyValueService {
         var request = new CallRequest<StoredRecord>(key, call);
         request.exclusiveOperation = batch -> new ReadRecordOperation(operations, batch, request);
         submit(request);
+    }
+
+    /** Reads the headers of two hidden records concurrently. */
+    void readRecordPair(
+            Key firstKey,
+            Key secondKey,
+            long deadlineNanos,
+            BiConsumer<StoredRecord, StoredRecord> onRead,
+            Consumer<Exception> onFailure) {
+        var records = new StoredRecord[2];
+        Completion onRecord = Completions.joinAll(records.length, failure -> {
+            if (failure == null) {
+                onRead.accept(records[0], records[1]);
+            } else {
+                onFailure.accept(failure);
+            }
+        });
+        for (int index = 0; index < records.length; index++) {
+            int recordIndex = index;
+            Consumer<StoredRecord> keepRecord = record -> {
+                records[recordIndex] = record;
+                onRecord.onComplete(null);
+            };
+            readRecord(
+                    index == 0 ? firstKey : secondKey,
+                    new JobCall<>(
+                            operations.rounds(), deadlineNanos, null, Callback.of(keepRecord, onRecord::onComplete)));
+        }
     }
 
     /** Stores {@code value}, whose version follows from a {@link #readRecord} under {@code sourceReplicatedRound}. */

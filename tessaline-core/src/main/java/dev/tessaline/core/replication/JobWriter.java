@@ -184,7 +184,9 @@ public final class JobWriter {
                         ? new Version(stored.getTimestampMicros(), WriteKind.PLAIN.createWriteId(0))
                         : replaced.version().withoutPendingErasure(),
                 sharesTimestamp,
-                version.isReport() ? 0 : dueMicros / 1000,
+                Math.max(
+                        version.isReport() ? 0 : dueMicros / 1000,
+                        replaced == null ? 0 : writeDates.getTimestampDateMillis(replaced.version(), stored.time())),
                 version.hasReportHistory(),
                 stored.time(),
                 deadlineNanos,
@@ -192,7 +194,13 @@ public final class JobWriter {
     }
 
     private void raiseFence(Key key, JobRead read, Version version, long deadlineNanos, Completion outcome) {
-        if (version.timestampMicros() < read.getStoredRecord().getTimestampMicros() + Versions.WRITE_STEP_MICROS) {
+        VersionedValue current = read.getStoredRecord().value();
+        if (current != null && current.version().equals(version)) {
+            // The key has reached this reservation, which may have been purged. Repair would take a repetition of it
+            // for the first store.
+            outcome.onComplete(null);
+        } else if (version.timestampMicros()
+                < read.getStoredRecord().getTimestampMicros() + Versions.WRITE_STEP_MICROS) {
             openReservation(key, read, version, deadlineNanos, outcome);
         } else {
             coordinator.raiseFence(
@@ -255,24 +263,12 @@ public final class JobWriter {
     }
 
     void readReservations(Key key, long deadlineNanos, Callback<Reservations> callback) {
-        var records = new StoredRecord[2];
-        Completion onRead = Completions.joinAll(records.length, failure -> {
-            if (failure == null) {
-                callback.onSuccess(new Reservations(records[0], records[1]));
-            } else {
-                callback.onFailure(failure);
-            }
-        });
-        for (int index = 0; index < records.length; index++) {
-            int recordIndex = index;
-            Consumer<StoredRecord> keepRecord = record -> {
-                records[recordIndex] = record;
-                onRead.onComplete(null);
-            };
-            coordinator.readRecord(
-                    ReservationKeys.createReservationKey(key, index == 1),
-                    createCall(deadlineNanos, keepRecord, onRead::onComplete));
-        }
+        coordinator.readRecordPair(
+                ReservationKeys.createReservationKey(key, false),
+                ReservationKeys.createReservationKey(key, true),
+                deadlineNanos,
+                (plain, withHistory) -> callback.onSuccess(new Reservations(plain, withHistory)),
+                callback::onFailure);
     }
 
     /**

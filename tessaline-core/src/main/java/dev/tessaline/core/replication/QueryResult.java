@@ -11,6 +11,7 @@ import dev.tessaline.core.time.TimeBounds;
 final class QueryResult {
     private RecordBuffer latest = new RecordBuffer();
     private long sourceReplicatedRound;
+    private long writeReplicatedRound;
     private long purgedRound;
     private long highestTimestampMicros;
     private boolean storedByQuorum;
@@ -29,6 +30,7 @@ final class QueryResult {
         long highestReplicatedRound = Math.max(first.replicatedRound(), second.replicatedRound());
         latest = secondLater ? secondRecord : firstRecord;
         fenceMicros = highestFenceMicros;
+        writeReplicatedRound = 0;
         unconfirmedReport = !equal && latest.getVersion().isReport();
         reportHistory = hasReportHistory(firstRecord) || hasReportHistory(secondRecord);
         descriptor = quorum.descriptor();
@@ -49,6 +51,7 @@ final class QueryResult {
         var copy = new QueryResult();
         copy.latest = latest;
         copy.sourceReplicatedRound = sourceReplicatedRound;
+        copy.writeReplicatedRound = writeReplicatedRound;
         copy.purgedRound = purgedRound;
         copy.highestTimestampMicros = highestTimestampMicros;
         copy.storedByQuorum = storedByQuorum;
@@ -75,6 +78,20 @@ final class QueryResult {
     /** Returns the highest version timestamp or replicated round in the quorum. */
     long getHighestTimestampMicros() {
         return highestTimestampMicros;
+    }
+
+    /**
+     * Lets a SET or DEL stay below the replicated rounds. The latest record must have a report history, so that no round erases it or that
+     * write. Replicas admit the write up to the same purged round as one above the replicated rounds.
+     */
+    void excludeReplicatedRounds() {
+        writeReplicatedRound = highestTimestampMicros + Versions.WRITE_STEP_MICROS - 1;
+        highestTimestampMicros = latest.getTimestampMicros();
+    }
+
+    /** Returns the round under which replicas admit a SET or DEL, or 0 if its timestamp decides. */
+    long getWriteReplicatedRound() {
+        return writeReplicatedRound;
     }
 
     /** Returns whether the replies prove that every later query returns the latest record or a later one. */

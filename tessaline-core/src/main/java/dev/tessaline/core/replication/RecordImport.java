@@ -101,7 +101,9 @@ final class RecordImport {
         }
         Consumer<JobRead> onRead = read -> {
             VersionedValue found = read.getStoredRecord().value();
-            if (found != null && !read.isAbsent(found) && precludesImport(found.version())) {
+            if (found != null
+                    && !read.isAbsent(found)
+                    && precludesImport(found.version(), read.getStoredRecord().time())) {
                 handleRead(read);
             } else {
                 storeRecord(reservation);
@@ -162,7 +164,7 @@ final class RecordImport {
             reserveVersion(read, report);
         } else if (Expiry.mayBeExpired(found.expiresAtMillis(), now)) {
             reportFailure(RequestException.createClusterTimeError());
-        } else if (read.hasSameState(report) ? read.needsWrite(report) : !precludesImport(found.version())) {
+        } else if (read.hasSameState(report) ? read.needsWrite(report) : !precludesImport(found.version(), now)) {
             reserveVersion(read, report);
         } else {
             finishImport(read, read.hasSameState(report));
@@ -170,13 +172,21 @@ final class RecordImport {
     }
 
     /** Returns whether a value of the version {@code found} stays. The record must have an event time. */
-    private boolean precludesImport(Version found) {
+    private boolean precludesImport(Version found, TimeBounds now) {
         long eventTimeMillis = record.eventTimeMillis().orElseThrow();
-        return isLater(found, eventTimeMillis) && !isEarlierLine(found, eventTimeMillis);
+        return isLater(found, eventTimeMillis, now) && !isEarlierLine(found, eventTimeMillis);
     }
 
-    /** A restored report is compared by its event time, and the import wins a tie. */
-    private static boolean isLater(Version found, long eventTimeMillis) {
+    /**
+     * A restored report is compared by its event time, and the import wins a tie. It loses one with a dated write, whose date may stem
+     * from clocks that were behind, and so counts only while the timestamp is far in the future.
+     */
+    private boolean isLater(Version found, long eventTimeMillis, TimeBounds now) {
+        if (Versions.isDatedWrite(found)) {
+            return timeAdmission.isFarInFuture(found.timestampMicros() / 1000, now)
+                    ? Versions.getOrderTimeMillis(found) >= eventTimeMillis
+                    : found.timestampMicros() > eventTimeMillis * 1000;
+        }
         return found.isReport()
                 ? Versions.getOrderTimeMillis(found) > eventTimeMillis
                 : found.timestampMicros() > eventTimeMillis * 1000;

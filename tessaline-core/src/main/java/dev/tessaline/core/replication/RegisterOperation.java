@@ -9,6 +9,7 @@ import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteKind;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,9 @@ final class RegisterOperation extends Operation {
     /** The value that the first request of the batch observes, or null if the key has none. */
     private @Nullable RecordBuffer queriedValue;
 
+    /** Whether the batch stores a dated write. */
+    private boolean dated;
+
     RegisterOperation(Context context, KeyQueue.Batch batch) {
         super(context, batch);
         this.versions = context.versions();
@@ -41,6 +45,7 @@ final class RegisterOperation extends Operation {
 
     @Override
     void run() {
+        dated = false;
         startQuery(batch.getFirst().isRead());
     }
 
@@ -60,7 +65,11 @@ final class RegisterOperation extends Operation {
         }
         boolean expired = expires && Expiry.isExpired(latest.getExpiresAtMillis(), now);
         queriedValue = latest.hasValue() && !expired ? latest : null;
-        if (lastWrite != null && Versions.needsReservations(result, now)) {
+        if (lastWrite != null && staysBelowReplicatedRound(result)) {
+            result.excludeReplicatedRounds();
+            // A job that found the key absent has reserved a timestamp above the round, without raising the fence.
+            storeAboveReservations(lastWrite, result.createCopy());
+        } else if (lastWrite != null && Versions.needsReservations(result, now)) {
             storeAboveReservations(lastWrite, result.createCopy());
         } else if (lastWrite != null) {
             storeWrite(lastWrite, result, Reservations.NONE);
@@ -80,6 +89,16 @@ final class RegisterOperation extends Operation {
         queriedValue = null;
     }
 
+    /** Above a round that is far in the future, a write would replace every concurrent report, whatever its event time. */
+    private boolean staysBelowReplicatedRound(QueryResult query) {
+        RecordBuffer latest = query.getLatest();
+        return writeDates.needsDate(query.getHighestTimestampMicros(), now)
+                && !latest.isAbsent()
+                && latest.getVersion().hasReportHistory()
+                && !latest.getVersion().isPendingErasure()
+                && writeDates.isOrderedByTimestamp(latest.getVersion(), now);
+    }
+
     /** A closed reservation counts too, since the job's store may have arrived after {@code query}. */
     private void storeAboveReservations(KeyRequest write, QueryResult query) {
         jobWriter.readReservations(
@@ -96,16 +115,15 @@ final class RegisterOperation extends Operation {
         if (writeDates.needsDate(record.getTimestampMicros(), now)) {
             if (!query.hasReportHistory()) {
                 storeAfterDate(record, query.createCopy());
-                return;
+            } else if (timeAdmission.isFarInFuture(
+                    Versions.getOrderTimeMillis(query.getLatest().getVersion()), now)) {
+                storeAfterDateCheck(record, query.createCopy());
+            } else {
+                storeDatedWrite(record, query);
             }
-            // A repetition of the replaced report must not undo this write.
-            long replacedMillis = Versions.getOrderTimeMillis(query.getLatest().getVersion());
-            versions.setDatedVersion(
-                    record,
-                    Math.max(
-                            now.getEarliestMillis(),
-                            timeAdmission.isFarInFuture(replacedMillis, now) ? 0 : replacedMillis));
-        } else if (record.getTimestampMicros() > now.latestMicros()
+            return;
+        }
+        if (record.getTimestampMicros() > now.latestMicros()
                 && record.getVersion().hasReportHistory()) {
             // A purge round that is ahead has a wrong timestamp, like a write without a report history.
             Version replaced =
@@ -117,6 +135,38 @@ final class RegisterOperation extends Operation {
                 return;
             }
         }
+        storeAfterWriteTime(record, query);
+    }
+
+    /**
+     * A write above an undated record stays undated. That record may be valid while cluster time is behind, and a date would then admit the
+     * reports that it has rejected.
+     */
+    private void storeAfterDateCheck(RecordBuffer record, QueryResult query) {
+        Consumer<WriteDates.Order> onRead = order -> {
+            if (order.dateMillis() == Long.MAX_VALUE) {
+                storeAfterWriteTime(record, query);
+            } else {
+                storeDatedWrite(record, query);
+            }
+        };
+        writeDates.readOrder(
+                batch.getKey().toKey(),
+                query.getLatest().getVersion(),
+                batch.getFirst().queryDeadlineNanos,
+                Callback.of(onRead, _ -> handleQueryTimeout()));
+    }
+
+    /** A repetition of the replaced report must not undo this write. */
+    private void storeDatedWrite(RecordBuffer record, QueryResult query) {
+        Version replaced = query.getLatest().getVersion();
+        long replacedMillis = Versions.getOrderTimeMillis(replaced);
+        versions.setDatedVersion(
+                record,
+                Math.max(
+                        Math.max(now.getEarliestMillis(), writeDates.getTimestampDateMillis(replaced, now)),
+                        timeAdmission.isFarInFuture(replacedMillis, now) ? 0 : replacedMillis));
+        dated = true;
         storeAfterWriteTime(record, query);
     }
 
@@ -176,8 +226,21 @@ final class RegisterOperation extends Operation {
                 RecordBuffer.TOMBSTONE);
     }
 
+    /** A concurrent write with an earlier date may replace a dated write. The date follows the store, so that a refused write drops no report. */
     @Override
     void handleStored(RecordBuffer stored) {
+        if (dated) {
+            writeDates.raiseMinDate(
+                    batch.getKey().toKey(),
+                    Versions.getOrderTimeMillis(stored.getVersion()),
+                    batch.getFirst().getDeadlineNanos(),
+                    Completions.continueWith(_ -> batch.failAfterStore(), () -> completeBatch(stored)));
+        } else {
+            completeBatch(stored);
+        }
+    }
+
+    private void completeBatch(RecordBuffer stored) {
         RecordBuffer current = queriedValue;
         for (KeyRequest request = batch.getFirst(); request != null; request = request.next) {
             RecordBuffer record = request.getRecord();

@@ -13,7 +13,7 @@ import java.util.Arrays;
  * they protect.
  *
  * <pre>
- * "\0tessaline-reservation" | '{' | tag: 2 bytes | '}' | report history: 0 or 1, 2 for a date, 3 for a write time, or 4 for job times | hash of the key: 16 bytes
+ * "\0tessaline-reservation" | '{' | tag: 2 bytes | '}' | report history: 0 or 1, 2 for a date, 3 for a write time, 4 for job times, or 5 for a minimum date | hash of the key: 16 bytes
  * </pre>
  */
 public final class ReservationKeys {
@@ -26,6 +26,7 @@ public final class ReservationKeys {
     private static final int DATE_KEY_TYPE = 2;
     private static final int WRITE_TIME_KEY_TYPE = 3;
     private static final int JOB_TIME_KEY_TYPE = 4;
+    private static final int MIN_DATE_KEY_TYPE = 5;
 
     private ReservationKeys() {}
 
@@ -63,6 +64,10 @@ public final class ReservationKeys {
 
     static Key createDateKey(Key key) {
         return createHiddenKey(key, DATE_KEY_TYPE);
+    }
+
+    static Key createMinDateKey(Key key) {
+        return createHiddenKey(key, MIN_DATE_KEY_TYPE);
     }
 
     public static Key createWriteTimeKey(Key key) {

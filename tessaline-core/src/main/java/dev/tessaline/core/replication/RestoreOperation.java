@@ -155,7 +155,8 @@ final class RestoreOperation extends Operation {
         if (isSameReport(found)) {
             return found.getVersion();
         }
-        if (!Versions.isRestored(found.getVersion())) {
+        // The timestamp of a dated write is not far here. Its date may stem from clocks that were behind.
+        if (!Versions.isRestored(found.getVersion()) || Versions.isDatedWrite(found.getVersion())) {
             return version;
         }
         long floorMicros = Objects.requireNonNull(reservations)

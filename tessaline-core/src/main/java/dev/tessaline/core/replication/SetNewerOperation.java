@@ -123,14 +123,12 @@ final class SetNewerOperation extends Operation {
 
     /**
      * After a purge under wrong clocks, a concurrent SET or DEL goes above the purged round, and so replaces {@code record} without knowing
-     * it. The date may replace that of such a write, so it is at least the present.
+     * it.
      */
     private void storeAfterDate(RecordBuffer record, QueryResult query) {
-        writeDates.storeDate(
+        writeDates.raiseMinDate(
                 batch.getKey().toKey(),
-                query.getHighestTimestampMicros(),
-                Math.max(Objects.requireNonNull(newest).getEventTimeMillis(), now.getEarliestMillis()),
-                false,
+                Objects.requireNonNull(newest).getEventTimeMillis(),
                 batch.getFirst().getDeadlineNanos(),
                 Completions.continueWith(
                         _ -> batch.failAfterStore(),

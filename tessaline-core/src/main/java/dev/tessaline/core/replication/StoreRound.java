@@ -58,7 +58,8 @@ final class StoreRound extends Round {
         if (newKind == Kind.WRITE && operation.batch.refuseAbandonedWrites(table.getTimeNanos())) {
             return;
         }
-        long sourceReplicatedRound = newKind == Kind.WRITE ? 0 : query.getSourceReplicatedRound();
+        long sourceReplicatedRound =
+                newKind == Kind.WRITE ? query.getWriteReplicatedRound() : query.getSourceReplicatedRound();
         start(
                 newKind,
                 record,

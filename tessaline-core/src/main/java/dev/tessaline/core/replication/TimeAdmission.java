@@ -91,7 +91,7 @@ final class TimeAdmission {
     void refuseWrongTimestamp(KeyQueue.Batch batch, Version found) {
         var refusal = new RequestException(
                 RequestException.Kind.ERR,
-                ("the key's record has the timestamp %d ms, which wrong clocks have put ahead of cluster time."
+                ("the key's record has the timestamp %d ms, which wrong clocks or an interrupted import have put ahead of cluster time."
                                 + " The key refuses reports with an earlier event time until cluster time has reached it")
                         .formatted(found.timestampMicros() / 1000));
         batch.refuseRequests(_ -> countRefusal(refusal));

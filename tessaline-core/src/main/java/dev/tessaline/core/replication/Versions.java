@@ -35,6 +35,9 @@ public final class Versions {
     /** Dated writes of one millisecond share their write id, so they spread their timestamps over this many microseconds. */
     private static final long DATED_WRITE_SPREAD_MICROS = 512;
 
+    /** Up to ten writes above a report stay within this many microseconds of its event time. */
+    private static final long MAX_REPORT_OFFSET_MICROS = 10 * WRITE_STEP_MICROS;
+
     private static final long MICROS_PER_MILLI = 1000;
     private static final Hasher64 HASHER = Hashing.xxh3_64();
 
@@ -155,6 +158,14 @@ public final class Versions {
         write.setVersion(version.timestampMicros(), version.writeId(), write.getExpiresAtMillis());
     }
 
+    /**
+     * Returns whether a SET or DEL with a report history may have inherited {@code timestampMicros} from a report. One in a later
+     * millisecond than the record that it replaces avoids such timestamps, except in releases before 0.6.0.
+     */
+    static boolean isJustAboveEventTime(long timestampMicros) {
+        return timestampMicros % MICROS_PER_MILLI <= MAX_REPORT_OFFSET_MICROS;
+    }
+
     /** A restore above a write must stay in the same millisecond, or it would replace a concurrent report of the next one. */
     private static long roundDownForRestore(long timeMicros) {
         return timeMicros - Math.max(0, timeMicros % MICROS_PER_MILLI + WRITE_STEP_MICROS + 1 - MICROS_PER_MILLI);
@@ -165,10 +176,13 @@ public final class Versions {
         RecordBuffer latest = query.getLatest();
         WriteKind kind =
                 !latest.isAbsent() && latest.getVersion().hasReportHistory() ? WriteKind.AFTER_REPORT : WriteKind.PLAIN;
+        long timestampMicros = Math.max(getMinTimestampMicros(query, now), reservedMicros + WRITE_STEP_MICROS);
+        if (kind == WriteKind.AFTER_REPORT
+                && timestampMicros / MICROS_PER_MILLI > latest.getTimestampMicros() / MICROS_PER_MILLI
+                && isJustAboveEventTime(timestampMicros)) {
+            timestampMicros += MAX_REPORT_OFFSET_MICROS + 1 - timestampMicros % MICROS_PER_MILLI;
+        }
         write.getRecord()
-                .setVersion(
-                        Math.max(getMinTimestampMicros(query, now), reservedMicros + WRITE_STEP_MICROS),
-                        kind.createWriteId(nextWriteId++ << 1),
-                        write.computeExpiresAtMillis(now));
+                .setVersion(timestampMicros, kind.createWriteId(nextWriteId++ << 1), write.computeExpiresAtMillis(now));
     }
 }

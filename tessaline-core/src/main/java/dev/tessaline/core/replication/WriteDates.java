@@ -12,6 +12,7 @@ import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.core.wire.Empty;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -27,6 +28,9 @@ import java.util.function.Consumer;
  * write id   the date; a 1 if it rejects every report at the date, which only the date of a SETNEWER does not; a 1 if the key has a
  *            report history, whose date must be in backups
  * </pre>
+ *
+ * <p>A concurrent write with a higher timestamp and an earlier date can replace both a version and that record. So a dated write, and a report
+ * below a purge round far in the future, raise the key's <i>minimum date</i>: a permanent tombstone whose timestamp is the date.
  *
  * <p>A report may also be ahead within the limit on event times. A write without an event time above it stores its <i>write time</i> in
  * the same form, under its own timestamp, for the times of {@code restore --match}.
@@ -68,6 +72,21 @@ final class WriteDates {
                 && rounds.isActive(FeatureLevel.LEVEL_4);
     }
 
+    /** Returns whether neither {@code version} nor a write just above it needs a date. */
+    boolean isOrderedByTimestamp(Version version, TimeBounds now) {
+        return !needsDate(version.timestampMicros() + MAX_DATE_DISTANCE_MICROS, now);
+    }
+
+    /**
+     * Returns the event time up to which the timestamp of {@code version} rejects reports, or 0 if its date does that. A restored report states
+     * an earlier time than its timestamp, so a write that moves its key far into the future must keep this one.
+     */
+    long getTimestampDateMillis(Version version, TimeBounds now) {
+        return isOrderedByTimestamp(version, now) && !Versions.isDatedWrite(version)
+                ? Math.max(0, version.timestampMicros() / 1000)
+                : 0;
+    }
+
     /**
      * Reads the date of a key whose record was seen to have the version {@code found}. By an outdated time, a valid version would be far in
      * the future. So the time of this read decides, which follows that version and has been checked against another rack's.
@@ -75,8 +94,11 @@ final class WriteDates {
      * <p>A job raises the date before it reserves a version. So a caller that goes above the reservations must have read them before.
      */
     void readOrder(Key key, Version found, long deadlineNanos, Callback<Order> callback) {
-        Consumer<StoredRecord> onRead = stored -> {
+        BiConsumer<StoredRecord, StoredRecord> onRead = (stored, minDate) -> {
             TimeBounds now = stored.time();
+            long minDateMillis = minDate.value() == null || !now.isKnown()
+                    ? NO_DATE
+                    : selectTrueDate(minDate.getTimestampMicros() / 1000, now);
             if (!now.isKnown()) {
                 rounds.getLoop()
                         .schedule(
@@ -88,14 +110,31 @@ final class WriteDates {
                 long dateMillis = selectTrueDate(decodeDate(stored), now);
                 // A hash decides between reports of one event time, although the first has raised the date.
                 boolean admitsTie = dateMillis == Versions.getOrderTimeMillis(found) && !rejectsTies(stored);
-                callback.onSuccess(new Order(dateMillis - (admitsTie ? 1 : 0), true, false, getRecordMicros(stored)));
+                callback.onSuccess(new Order(
+                        Math.max(dateMillis - (admitsTie ? 1 : 0), minDateMillis),
+                        true,
+                        false,
+                        getRecordMicros(stored)));
             } else {
                 OptionalLong dateMillis = findDate(stored, found, now);
                 callback.onSuccess(new Order(
-                        dateMillis.orElse(Long.MAX_VALUE), false, dateMillis.isEmpty(), getRecordMicros(stored)));
+                        Math.max(dateMillis.orElse(Long.MAX_VALUE), minDateMillis),
+                        false,
+                        dateMillis.isEmpty(),
+                        getRecordMicros(stored)));
             }
         };
-        readDateRecord(key, deadlineNanos, Callback.of(onRead, callback::onFailure));
+        coordinator.readRecordPair(
+                ReservationKeys.createDateKey(key),
+                ReservationKeys.createMinDateKey(key),
+                deadlineNanos,
+                onRead,
+                callback::onFailure);
+    }
+
+    /** Makes the key ignore the reports up to {@code dateMillis} whenever its timestamp is far in the future. */
+    void raiseMinDate(Key key, long dateMillis, long deadlineNanos, Completion outcome) {
+        storeTimeRecord(ReservationKeys.createMinDateKey(key), dateMillis * 1000, 0, true, deadlineNanos, outcome);
     }
 
     /**
@@ -116,8 +155,9 @@ final class WriteDates {
             long deadlineNanos,
             Completion outcome) {
         Consumer<StoredRecord> onRead = stored -> {
-            // An undated record was written before now.
-            long dateMillis = findDate(stored, replaced, now).orElse(now.getLatestMillis());
+            // An undated record was written before now, and rejects at least the reports that an earlier one did.
+            long dateMillis = findDate(stored, replaced, now)
+                    .orElse(Math.max(now.getLatestMillis(), selectTrueDate(decodeDate(stored), now)));
             boolean sharedByReports = sharesTimestamp || timeAdmission.hasValidEventTime(replaced, now);
             storeDate(
                     key,
@@ -182,6 +222,7 @@ final class WriteDates {
                 callback.onSuccess(true);
             } else if (found.isReport()
                     || JobRead.isJobValueWithHistory(found)
+                    || Versions.isJustAboveEventTime(found.timestampMicros())
                     || !rounds.isActive(FeatureLevel.LEVEL_4)) {
                 callback.onSuccess(false);
             } else {

@@ -79,9 +79,12 @@ public record RecordHeader(Key key, Version version, boolean tombstone, long exp
                 tombstone ? ~keyHash : keyHash, timestampMicros, Version.combineWithExpiry(writeId, expiresAtMillis));
     }
 
-    /** Returns the fingerprint of a {@linkplain #isRestoredValue restored value} in a change log. It differs from that of its header. */
-    public static long addValueChecksum(long fingerprint, int valueCrc32c) {
-        return HASHER.hashLongLongToLong(fingerprint, valueCrc32c);
+    /**
+     * Returns the fingerprint of a {@linkplain #isRestoredValue restored value} in a change log. It differs from that of its header, in
+     * which a change of the write id can cancel one of the expiry.
+     */
+    public static long addValueChecksum(long fingerprint, long expiresAtMillis, int valueCrc32c) {
+        return HASHER.hashLongLongLongToLong(fingerprint, expiresAtMillis, valueCrc32c);
     }
 
     @Override

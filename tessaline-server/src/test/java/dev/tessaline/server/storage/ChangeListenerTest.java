@@ -65,6 +65,19 @@ class ChangeListenerTest {
     }
 
     @Test
+    void restoredReportsWhoseWriteIdsAndExpiriesDifferInTheSameBitHaveDifferentFingerprints() throws IOException {
+        long expiresAtMillis = 1L << 42;
+        try (var store = openStore()) {
+            for (int bit = 0; bit < 2; bit++) {
+                var version = new Version(1001, WriteKind.REPORT.createWriteId(bit));
+                store.write(Key.of("report"), new VersionedValue(version, new byte[1], expiresAtMillis + bit));
+            }
+
+            assertThat(writes).extracting(Write::fingerprint).hasSize(2).doesNotHaveDuplicates();
+        }
+    }
+
+    @Test
     void readsNoChangeThatTheLogHasDropped() throws IOException {
         try (var store = openStore()) {
             ChangeCursor start = store.session.getChangeCursor();

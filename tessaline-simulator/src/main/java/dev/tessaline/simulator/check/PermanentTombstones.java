@@ -16,6 +16,7 @@ final class PermanentTombstones implements NodeObserver {
 
     private static final int DATE_KEY_TYPE = 2;
     private static final int WRITE_TIME_KEY_TYPE = 3;
+    private static final int MIN_DATE_KEY_TYPE = 5;
 
     private final Set<Key> allowedKeys = new HashSet<>();
     private final Set<Key> reportedWriteTimeKeys = new HashSet<>();
@@ -66,7 +67,13 @@ final class PermanentTombstones implements NodeObserver {
     boolean isAllowed(Key key) {
         return allowedKeys.contains(key)
                 || (reportedWriteTimeKeys.contains(key) && (clusterTimeMayBeWrong || aheadWriteTimeKeys.contains(key)))
-                || (datesAllowed && reportedDateKeys.contains(key));
+                || (datesAllowed && reportedDateKeys.contains(key))
+                || ((datesAllowed || clusterTimeMayBeWrong) && isMinDateKey(key));
+    }
+
+    /** A report stores its date first, and may end before its record. */
+    private static boolean isMinDateKey(Key key) {
+        return ReservationKeys.isReservationKey(key) && getType(key) == MIN_DATE_KEY_TYPE;
     }
 
     private static int getType(Key hiddenKey) {

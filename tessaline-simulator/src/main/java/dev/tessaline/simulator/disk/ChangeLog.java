@@ -57,7 +57,8 @@ final class ChangeLog {
         if (header.isRestoredValue()) {
             var checksum = new CRC32C();
             checksum.update(Objects.requireNonNull(record.value().value()));
-            fingerprint = RecordHeader.addValueChecksum(fingerprint, (int) checksum.getValue());
+            fingerprint =
+                    RecordHeader.addValueChecksum(fingerprint, header.expiresAtMillis(), (int) checksum.getValue());
         }
         listener.onWrite(header.key().getToken(), fingerprint, position, position);
         changesByPosition.put(++position, header);

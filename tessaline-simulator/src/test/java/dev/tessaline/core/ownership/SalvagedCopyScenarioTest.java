@@ -16,9 +16,11 @@ import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.disk.SimulatedDisk;
 import dev.tessaline.simulator.node.SimulatedNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy that has lost its metadata and kept its records. */
 class SalvagedCopyScenarioTest {
@@ -89,6 +91,18 @@ class SalvagedCopyScenarioTest {
 
     @Test
     void theStoreOfAnEndedJobLosesToASetAfterARecoveryOfTheCopiesThatHadItsFence() {
+        assertEndedJobLosesToSetAfterRecovery(Duration.ZERO, Duration.ZERO);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The recovery estimates the lost fence from cluster time, and the reservation is further ahead",
+            withExceptions = AssertionError.class)
+    void theStoreOfAnEndedJobLosesToASetAfterAStepBackAndARecoveryOfTheCopiesThatHadItsFence() {
+        assertEndedJobLosesToSetAfterRecovery(Duration.ofMinutes(10), Duration.ofMinutes(6));
+    }
+
+    private void assertEndedJobLosesToSetAfterRecovery(Duration stepBack, Duration setDelay) {
         SimulatedCluster cluster = scenario.cluster;
         var report = new EventTimeWrite(cluster.getSimulation().getTrueTimeMillis() + 290_000, new byte[1]);
         List<Runnable> permits = new ArrayList<>();
@@ -104,7 +118,9 @@ class SalvagedCopyScenarioTest {
         cluster.runUntil("the job has sent a permit", () -> !permits.isEmpty());
         job.endJob(false);
         scenario.ownerC.getDisk().setErrorProbability(0);
+        cluster.getNodes().getAllNodes().forEach(node -> node.getHost().setClockSkew(stepBack.negated()));
         recoverSalvagedCopies(scenario, List.of(scenario.ownerA, scenario.ownerB));
+        cluster.runFor(setDelay);
         scenario.writeKey(scenario.ownerA);
         cluster.getLiveness().awaitReplicasConverged();
         byte[] written = scenario.ownerA.getStoredValue(Key.of(KEY)).value();

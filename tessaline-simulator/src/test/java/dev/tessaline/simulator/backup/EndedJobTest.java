@@ -13,6 +13,7 @@ import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.ReservationKeys;
 import dev.tessaline.core.replication.ScanPage;
 import dev.tessaline.core.replication.WriteResult;
+import dev.tessaline.core.replication.protocol.RequestBatch;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
@@ -550,6 +551,10 @@ class EndedJobTest {
         skewAllClocks(Duration.ofHours(2));
         setValue("ahead");
         skewAllClocks(Duration.ZERO);
+        if (hasReport) {
+            this.<WriteResult>runRequest((service, call) -> service.delete(KEY, call));
+            restoreReport(1000, "reset");
+        }
         setValue("dated");
 
         assertTimesSelectWrite(command);
@@ -814,6 +819,53 @@ class EndedJobTest {
         restoreReport(6000, "good");
 
         assertThat(readAfterDelayedStores()).isEqualTo("good");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "the second job's report has the timestamp of the first job's value, whose reservation hides its own",
+            withExceptions = AssertionError.class)
+    void theSecondOfTwoInterruptedJobsLosesToALaterRestoreReport() {
+        this.<WriteResult>runRequest((service, call) -> service.delete(KEY, call));
+        restoreReport(5000, "first");
+        cluster.runFor(Duration.ofSeconds(30));
+        interruptJob(Kind.IMPORT, createValue("unstored"));
+        delayedPermits.clear();
+        interruptJob(Kind.RESTORE, createReport(2000, "wrong"));
+        restoreReport(6000, "good");
+
+        assertThat(readAfterDelayedStores()).isEqualTo("good");
+    }
+
+    @Test
+    void theLaterOfTwoRestoredReportsWinsAlthoughAnImportIsKilledBetweenThem() {
+        this.<WriteResult>runRequest((service, call) -> service.delete(KEY, call));
+        restoreReport(5000, "first");
+        cluster.runFor(Duration.ofSeconds(30));
+        SimulatedNode node = cluster.getNode("c1");
+        NetworkRule heldStores = cluster.getNetwork()
+                .hold(packet -> packet.type() == RequestBatch.STORE_TYPE
+                        && packet.source().equals(node.getHost()));
+        cluster.getNetwork()
+                .drop(packet -> packet.type() == RequestBatch.QUERY_TYPE
+                        && !packet.source().equals(node.getHost())
+                        && packet.destination().equals(node.getHost()));
+        List<Boolean> results = new ArrayList<>();
+        node.getNode()
+                .getCoordinator(0)
+                .restoreReport(
+                        KEY,
+                        new EventTimeWrite(9000, "later".getBytes(UTF_8)),
+                        RestoreDriver.createCall(node, Callback.of(results::add, _ -> {})));
+        cluster.runUntil("the later report is being stored", () -> heldStores.getMatchCount() > 0);
+        interruptJob(Kind.IMPORT, createValue("unstored"));
+        delayedPermits.clear();
+        restoreReport(6000, "earlier");
+        heldStores.release();
+        cluster.runUntil("the later report has succeeded", () -> !results.isEmpty());
+
+        assertThat(readAfterDelayedStores()).isEqualTo("later");
     }
 
     @Test
@@ -1332,6 +1384,25 @@ class EndedJobTest {
         runJob(kind, createReport(getTimeMillis(), "good"));
         cluster.runFor(Duration.ofMinutes(3));
         assertThat(cluster.getNode("a1").getDisk().getImage().getRecords()).containsOnlyKeys(KEY, JOB_TIME_KEY);
+    }
+
+    @Test
+    void replicasConvergeAfterAnInterruptedRestoreOfAReportThatItsKeyHolds() {
+        setValue("replaced");
+        runJob(Kind.RESTORE, createReport(1000, "good"));
+        // The reservation is purged, but c1 still has its fingerprint.
+        cluster.runFor(Duration.ofMinutes(3));
+        NetworkRule lostStores = cluster.getNetwork()
+                .drop(packet -> packet.type() == RequestBatch.STORE_TYPE
+                        && packet.destination().equals(cluster.getNode("c1").getHost()));
+        interruptJob(Kind.RESTORE, createReport(1000, "good"));
+        cluster.runFor(Duration.ofSeconds(5));
+        lostStores.remove();
+        cluster.runFor(Duration.ofMinutes(1));
+
+        assertThat(cluster.getNode("c1").getDisk().getImage().getRecords())
+                .isEqualTo(cluster.getNode("a1").getDisk().getImage().getRecords());
+        assertThat(readAfterDelayedStores()).isEqualTo("good");
     }
 
     @Test

@@ -2,7 +2,9 @@ package dev.tessaline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.backup.KeyReplacer;
 import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.repair.protocol.PurgeProtocol;
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
@@ -21,11 +23,13 @@ import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteKind;
+import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.simulator.client.SimulatedCall;
 import dev.tessaline.simulator.client.SimulatedJob;
 import dev.tessaline.simulator.cluster.MixedReleases;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.environment.NetworkRule;
+import dev.tessaline.simulator.environment.Packet;
 import dev.tessaline.simulator.environment.SimulatedHost;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -38,6 +42,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -54,7 +59,7 @@ class FutureTimestampTest {
     @ParameterizedTest
     @ValueSource(strings = {"SET", "DEL", "SETNEWER"})
     void reportsAreRefusedUntilAResetAndThenTakeEffectInOrder(String command) {
-        writeWhileClocksAreAhead(command);
+        writeWhileClocksAreAheadAndReset(command);
         runWrite("DEL");
         long nowMillis = getTrueTimeMillis() + 10;
 
@@ -66,6 +71,16 @@ class FutureTimestampTest {
         assertThat(readValue()).hasValue("third");
         assertThat(Versions.getEventTimeMillis(readRecord().orElseThrow().version()))
                 .hasValue(nowMillis);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SET", "DEL"})
+    void aWriteAloneResetsNoKeyThatHasHeldAReport(String command) {
+        writeWhileClocksAreAhead("SETNEWER");
+
+        runWrite(command);
+
+        assertReportIsRefused("b1", getTrueTimeMillis() + 10);
     }
 
     @Test
@@ -118,7 +133,7 @@ class FutureTimestampTest {
     @ParameterizedTest
     @ValueSource(strings = {"SET", "DEL"})
     void aLaterWriteIsOrderedAgainstReportsByItsTrueTime(String command) {
-        writeWhileClocksAreAhead("SETNEWER");
+        writeWhileClocksAreAheadAndReset("SETNEWER");
         long beforeMillis = getTrueTimeMillis() - 10;
         runWrite(command);
         Optional<String> written = command.equals("SET") ? Optional.of("set") : Optional.empty();
@@ -135,7 +150,7 @@ class FutureTimestampTest {
 
     @Test
     void aRepeatedReportUndoesNoLaterDeleteEvenIfItsEventTimeIsAhead() {
-        writeWhileClocksAreAhead("DEL");
+        writeWhileClocksAreAheadAndReset("DEL");
         runWrite("DEL");
         long eventTimeMillis = getTrueTimeMillis() + 60_000;
         sendReport(eventTimeMillis, "ahead");
@@ -218,7 +233,7 @@ class FutureTimestampTest {
     @ParameterizedTest
     @ValueSource(strings = {"RESTOREREPORT", "IMPORT", "RESTORE"})
     void aDeletedReportStaysIgnoredAfterAnEarlierOneIsRestored(String command) {
-        writeWhileClocksAreAhead("SETNEWER");
+        writeWhileClocksAreAheadAndReset("SETNEWER");
         runWrite("SET");
         long eventTimeMillis = getTrueTimeMillis() + 10;
         sendReport(eventTimeMillis, "deleted");
@@ -236,7 +251,7 @@ class FutureTimestampTest {
 
     @Test
     void aDeletedReportThatIsAheadStaysIgnoredThroughRepeatedRestores() {
-        writeWhileClocksAreAhead("SETNEWER");
+        writeWhileClocksAreAheadAndReset("SETNEWER");
         runWrite("SET");
         long eventTimeMillis = getTrueTimeMillis() + 60_000;
         sendReport(eventTimeMillis, "deleted");
@@ -263,12 +278,13 @@ class FutureTimestampTest {
 
     @Test
     void aRestoreReplacesAValueOnlyIfAReportWould() {
-        long beforeMillis = getTrueTimeMillis();
         writeWhileClocksAreAhead("SET");
 
         restoreReport("RESTOREREPORT", getTrueTimeMillis(), "undecided");
         assertThat(readValue()).hasValue("set");
 
+        resetKey();
+        long beforeMillis = getTrueTimeMillis() - 10;
         runWrite("SET");
         restoreReport("RESTOREREPORT", beforeMillis, "before");
         assertThat(readValue()).hasValue("set");
@@ -279,7 +295,7 @@ class FutureTimestampTest {
 
     @Test
     void aRestoreReplacesNoLaterConcurrentReport() {
-        writeWhileClocksAreAhead("SETNEWER");
+        writeWhileClocksAreAheadAndReset("SETNEWER");
         for (int delayMicros = 0; delayMicros < 10_000; delayMicros += 500) {
             runWrite("DEL");
             var restored = new EventTimeWrite(1000, "restored".getBytes(StandardCharsets.UTF_8));
@@ -303,7 +319,7 @@ class FutureTimestampTest {
     @ParameterizedTest
     @ValueSource(strings = {"SET", "DEL", "SETNEWER"})
     void theLatestOfConcurrentReportsAndRestoresWins(String command) {
-        writeWhileClocksAreAhead(command);
+        writeWhileClocksAreAheadAndReset(command);
         runWrite("SET");
         var random = new SplittableRandom(1);
         for (int round = 0; round < 30; round++) {
@@ -409,9 +425,101 @@ class FutureTimestampTest {
         assertThat(readValue()).hasValue("later");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aReplacedReportUndoesNoDeleteWhileAllClocksAreBehind(int earlierDeleteCount) {
+        long eventTimeMillis = getTrueTimeMillis() - 420_000;
+        sendReport(eventTimeMillis, "earlier");
+        sendReport(getTrueTimeMillis(), "later");
+        for (int index = 0; index < earlierDeleteCount; index++) {
+            runWrite("DEL");
+        }
+        setClockSkews(Duration.ofMinutes(-10));
+        runWrite("DEL");
+
+        assertReportIsRefused("b1", eventTimeMillis);
+
+        setClockSkews(Duration.ZERO);
+        sendReport(eventTimeMillis, "earlier");
+        assertThat(readValue()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"RESTOREREPORT, false", "RESTOREREPORT, true", "IMPORT, false", "IMPORT, true"})
+    void anOldReportReplacesNoSetFromWhileAllClocksWereBehind(String command, boolean holdsRestoredReport) {
+        sendReport(getTrueTimeMillis(), "current");
+        if (holdsRestoredReport) {
+            runWrite("DEL");
+            restoreReport("RESTOREREPORT", 1000, "restored");
+        }
+        setClockSkews(Duration.ofHours(-2));
+        runWrite("SET");
+        setClockSkews(Duration.ZERO);
+        long eventTimeMillis = getTrueTimeMillis() - 3_600_000;
+
+        if (command.equals("IMPORT")) {
+            importOrSkipReport(eventTimeMillis, "old");
+        } else {
+            restoreReport(command, eventTimeMillis, "old");
+        }
+
+        assertThat(readValue()).hasValue("set");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "While the clocks are behind, a key with a restored report equals one that was reset",
+            withExceptions = AssertionError.class)
+    void aDeletedReportReplacesNoRestoredOneWhileAllClocksAreBehind() {
+        long eventTimeMillis = getTrueTimeMillis() - 420_000;
+        sendReport(eventTimeMillis, "deleted");
+        runWrite("DEL");
+        restoreReport("RESTOREREPORT", 1000, "restored");
+        setClockSkews(Duration.ofMinutes(-10));
+
+        runReport(eventTimeMillis, "deleted");
+
+        assertThat(readValue()).hasValue("restored");
+    }
+
+    @Test
+    void aRepeatedImportOfAReportThatIsAheadReplacesNoLaterSet() {
+        writeWhileClocksAreAheadAndReset("SET");
+        long eventTimeMillis = getTrueTimeMillis() + 120_000;
+        restoreReport("IMPORT", eventTimeMillis, "imported");
+        runWrite("SET");
+
+        importOrSkipReport(eventTimeMillis, "imported");
+
+        assertThat(readValue()).hasValue("set");
+    }
+
+    @Test
+    void aSlowSetAdmitsNoReportFromBeforeAConcurrentDelete() {
+        writeWhileClocksAreAheadAndReset("SET");
+        // The SET is the later write in about half of the iterations.
+        for (int index = 0; index < 10; index++) {
+            NetworkRule heldSet = holdStores("a1");
+            List<WriteResult> results = new ArrayList<>();
+            this.<WriteResult>startRequest(
+                    "a1",
+                    (service, call) -> service.set(KEY, new byte[1], Expiry.NONE, call),
+                    Callback.of(results::add, _ -> {}));
+            cluster.runFor(Duration.ofMillis(300));
+            long eventTimeMillis = getTrueTimeMillis() - 100;
+            this.<WriteResult>sendRequest("b1", (service, call) -> service.delete(KEY, call));
+            heldSet.release();
+            cluster.runUntil("the SET has succeeded", () -> !results.isEmpty());
+
+            sendReport(eventTimeMillis, "late");
+
+            assertThat(readValue()).as("index=%d", index).isNotEqualTo(Optional.of("late"));
+        }
+    }
+
     @Test
     void theOrderOfTwoReportsWithOneEventTimeDoesNotMatter() {
-        writeWhileClocksAreAhead("SETNEWER");
+        writeWhileClocksAreAheadAndReset("SETNEWER");
         runWrite("SET");
         long eventTimeMillis = getTrueTimeMillis() + 100;
         sendReport(eventTimeMillis, "one");
@@ -426,7 +534,7 @@ class FutureTimestampTest {
 
     @Test
     void aRepeatedReportChangesNothingAfterAConcurrentDelete() {
-        writeWhileClocksAreAhead("SETNEWER");
+        writeWhileClocksAreAheadAndReset("SETNEWER");
         runWrite("SET");
         assertRepetitionsChangeNothingAfterConcurrentDeletes(() -> {});
     }
@@ -464,7 +572,7 @@ class FutureTimestampTest {
     @ParameterizedTest
     @ValueSource(strings = {"SET", "SETNEWER"})
     void aRepeatedReportChangesNothingAfterAnImportAndAConcurrentDelete(String replacedCommand) {
-        writeWhileClocksAreAhead("SETNEWER");
+        writeWhileClocksAreAheadAndReset("SETNEWER");
         assertRepetitionsChangeNothingAfterConcurrentDeletes(() -> {
             // Cluster time passes the event time of the previous iteration.
             cluster.runFor(Duration.ofSeconds(3));
@@ -479,7 +587,7 @@ class FutureTimestampTest {
 
     @Test
     void aRepeatedReportChangesNothingAfterAFailedImportAndAConcurrentDelete() {
-        writeWhileClocksAreAhead("SETNEWER");
+        writeWhileClocksAreAheadAndReset("SETNEWER");
         assertRepetitionsChangeNothingAfterConcurrentDeletes(() -> {
             runWrite("SET");
             sendReport(getTrueTimeMillis() + 2000, "kept");
@@ -500,7 +608,7 @@ class FutureTimestampTest {
     @ParameterizedTest
     @ValueSource(strings = {"SETNEWER", "RESTOREREPORT"})
     void aLateReportReplacesNoValueOfAConcurrentJob(String command) {
-        writeWhileClocksAreAhead("SETNEWER");
+        writeWhileClocksAreAheadAndReset("SETNEWER");
         runWrite("SET");
         long eventTimeMillis = getTrueTimeMillis() + 10;
         cluster.runFor(Duration.ofSeconds(30));
@@ -512,7 +620,7 @@ class FutureTimestampTest {
 
     @Test
     void aRestoreThatFoundATombstoneReplacesNoLaterValueOfAJob() {
-        writeWhileClocksAreAhead("SETNEWER");
+        writeWhileClocksAreAheadAndReset("SETNEWER");
         runWrite("DEL");
 
         runDuringReservationRead("RESTOREREPORT", 1000, () -> {
@@ -525,7 +633,7 @@ class FutureTimestampTest {
 
     @Test
     void aSlowReportReplacesAnEarlierOneThatFollowsAConcurrentDelete() {
-        writeWhileClocksAreAhead("SETNEWER");
+        writeWhileClocksAreAheadAndReset("SETNEWER");
         runWrite("SET");
         long eventTimeMillis = getTrueTimeMillis() + 60_000;
         var report = new EventTimeWrite(eventTimeMillis, "later".getBytes(StandardCharsets.UTF_8));
@@ -548,7 +656,7 @@ class FutureTimestampTest {
             value = "A report's date and its record are two stores, and another report can read the date in between",
             withExceptions = AssertionError.class)
     void anEarlierReportPassesNoDeleteThatHasReplacedAConcurrentReport() {
-        writeWhileClocksAreAhead("SETNEWER");
+        writeWhileClocksAreAheadAndReset("SETNEWER");
         runWrite("SET");
         sendReport(getTrueTimeMillis() + 10, "initial");
         long eventTimeMillis = getTrueTimeMillis() + 60_000;
@@ -576,6 +684,162 @@ class FutureTimestampTest {
         cluster.runUntil("the report has succeeded", () -> results.size() == 2);
 
         assertThat(readValue()).isIn(Optional.empty(), Optional.of("later"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PURGE, SET", "RESERVATION, SET", "RESERVATION, IMPORT"})
+    void aDeletedReportStaysIgnoredAfterARestoreAndAWriteThatFollowsWrongClocks(
+            String timestampSource, String command) {
+        long eventTimeMillis = getTrueTimeMillis() + 290_000;
+        sendReport(eventTimeMillis, "deleted");
+        runWrite("DEL");
+        restoreReport("RESTOREREPORT", 1000, "restored");
+        if (timestampSource.equals("PURGE")) {
+            purgeWhileClocksAreAhead();
+        } else {
+            setClockSkews(YEAR);
+            interruptImport(createJobValue());
+            setClockSkews(Duration.ZERO);
+        }
+        runWrite(command);
+
+        sendReport(eventTimeMillis, "deleted");
+
+        assertThat(readValue()).hasValue(command.equals("SET") ? "set" : "job");
+    }
+
+    @Test
+    void aLaterReportReplacesAConcurrentDeleteThatHasSeenAnUnfinishedPurgeUnderWrongClocks() {
+        sendReport(getTrueTimeMillis() - 1000, "initial");
+        stallPurgeWhileClocksAreAhead();
+
+        sendReportDuringDelete(getTrueTimeMillis() + 60_000);
+
+        assertThat(readValue()).hasValue("concurrent");
+    }
+
+    @Test
+    void aKeyWithReportsKeepsItsOrderAfterAPurgeUnderWrongClocks() {
+        purgeWhileClocksAreAhead();
+        sendReport(getTrueTimeMillis() - 1000, "initial");
+        long beforeMillis = getTrueTimeMillis() - 10;
+
+        runWrite("SET");
+
+        assertThat(readRecord().orElseThrow().version().timestampMicros() / 1000)
+                .isBetween(beforeMillis, getTrueTimeMillis() + 10);
+        sendReport(beforeMillis, "before");
+        assertThat(readValue()).hasValue("set");
+        long aheadMillis = getTrueTimeMillis() + 60_000;
+        sendReport(aheadMillis, "ahead");
+        assertThat(readValue()).hasValue("ahead");
+        runWrite("DEL");
+        sendReport(aheadMillis, "ahead");
+        assertThat(readValue()).isEmpty();
+    }
+
+    @Test
+    void anInterruptedImportAboveAPurgeUnderWrongClocksLosesToASetAfterTheFirstReport() {
+        purgeWhileClocksAreAhead();
+        Runnable delayedPermit = interruptImport(createJobValue());
+        sendReport(getTrueTimeMillis(), "first");
+        runWrite("SET");
+
+        delayedPermit.run();
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(readValue()).hasValue("set");
+    }
+
+    @Test
+    void aRepeatedFirstReportChangesNothingAfterAConcurrentDeleteThatHasSeenALaterPurge() {
+        purgeWhileClocksAreAhead();
+        stallPurgeWhileClocksAreAhead();
+        assertRepetitionChangesNothingAfterConcurrentDelete();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Replicas accept the report without a query, so it stores no date",
+            withExceptions = AssertionError.class)
+    void aRepeatedFirstReportChangesNothingAfterAConcurrentDeleteThatHasSeenAnUnfinishedPurgeUnderWrongClocks() {
+        stallPurgeWhileClocksAreAhead();
+        assertRepetitionChangesNothingAfterConcurrentDelete();
+    }
+
+    private void assertRepetitionChangesNothingAfterConcurrentDelete() {
+        long eventTimeMillis = getTrueTimeMillis() + 60_000;
+        sendReportDuringDelete(eventTimeMillis);
+        Optional<String> value = readValue();
+
+        sendReport(eventTimeMillis, "concurrent");
+
+        assertThat(readValue()).isEqualTo(value);
+    }
+
+    /** Sends a report through b1 between the query and the store of a DEL through a1. */
+    private void sendReportDuringDelete(long eventTimeMillis) {
+        NetworkRule heldDelete = holdStores("a1");
+        // Otherwise the local replica of a1 would answer the report with the DEL.
+        NetworkRule lostRequests = cluster.getNetwork()
+                .drop(packet -> (packet.type() == RequestBatch.STORE_TYPE || packet.type() == RequestBatch.QUERY_TYPE)
+                        && packet.source().equals(cluster.getNode("b1").getHost())
+                        && packet.destination().equals(cluster.getNode("a1").getHost()));
+        List<WriteResult> results = new ArrayList<>();
+        this.<WriteResult>startRequest(
+                "a1", (service, call) -> service.delete(KEY, call), Callback.of(results::add, _ -> {}));
+        cluster.runUntil("the DEL has queried", () -> heldDelete.getMatchCount() > 0);
+        sendReport(eventTimeMillis, "concurrent");
+        heldDelete.release();
+        lostRequests.remove();
+        cluster.runUntil("the DEL has succeeded", () -> !results.isEmpty());
+    }
+
+    private void purgeWhileClocksAreAhead() {
+        setClockSkews(YEAR);
+        cluster.delete("a1", "{vehicle}other");
+        cluster.getLiveness().awaitTombstonesPurged();
+        setClockSkews(Duration.ZERO);
+    }
+
+    /** Raises the replicated round of a1 alone, and no purged round. */
+    private void stallPurgeWhileClocksAreAhead() {
+        setClockSkews(YEAR);
+        SimulatedHost host = cluster.getNode("a1").getHost();
+        cluster.getNetwork()
+                .drop(packet -> packet.type() == PurgeProtocol.RUN_STEP.type()
+                        && !packet.source().equals(host));
+        NetworkRule lostSteps = cluster.getNetwork()
+                .drop(packet -> packet.type() == PurgeProtocol.RUN_STEP.type()
+                        && packet.source().equals(host)
+                        && !packet.destination().equals(host)
+                        && decodePurgeStep(packet) == PurgeProtocol.Step.RAISE_REPLICATED_ROUND);
+        cluster.delete("a1", "{vehicle}other");
+        // A node that is not the primary sweeper waits for overdue tombstones.
+        cluster.runFor(Duration.ofMinutes(2));
+        cluster.runUntil("a1 raises its replicated round", () -> lostSteps.getMatchCount() > 0);
+        setClockSkews(Duration.ZERO);
+    }
+
+    private static PurgeProtocol.Step decodePurgeStep(Packet packet) {
+        var reader = new WireReader(packet.payload());
+        reader.skip(Long.BYTES);
+        return PurgeProtocol.RUN_STEP.requestDecoder().apply(reader).step();
+    }
+
+    /** Returns the delivery of the permit that the import had sent. */
+    private Runnable interruptImport(VersionedValue record) {
+        List<Runnable> permits = new ArrayList<>();
+        var job = new SimulatedJob(
+                SimulatedJob.Kind.IMPORT,
+                new KeyedValue(KEY, record),
+                cluster.getClient(),
+                (_, permit) -> permits.add(permit),
+                _ -> {});
+        job.startTask(cluster.getNode("a1"));
+        cluster.runUntil("the import has sent a permit", () -> !permits.isEmpty());
+        job.endJob(false);
+        return permits.getFirst();
     }
 
     /** Sends a report through b1, and runs {@code writes} while its read of the key's reservations is delayed. */
@@ -620,6 +884,7 @@ class FutureTimestampTest {
         releases.upgradeNode(cluster.getNode("c1"));
         cluster.awaitSettled();
         cluster.runFor(Duration.ofSeconds(10));
+        resetKey();
         runWrite("SET");
         sendReport(getTrueTimeMillis() + 10, "upgraded");
         assertThat(readValue()).hasValue("upgraded");
@@ -650,7 +915,7 @@ class FutureTimestampTest {
 
     @Test
     void aDeletedReportReplacesNoRestoredOneWithTheSameEventTime() {
-        writeWhileClocksAreAhead("SETNEWER");
+        writeWhileClocksAreAheadAndReset("SETNEWER");
         runWrite("SET");
         // One of the two orders gives the deleted report the higher hash.
         for (List<String> values : List.of(List.of("one", "two"), List.of("two", "one"))) {
@@ -722,6 +987,7 @@ class FutureTimestampTest {
         setClockSkews(Duration.ofMinutes(6));
         runWrite("SET");
         setClockSkews(Duration.ZERO);
+        resetKey();
         long earlierMillis = getTrueTimeMillis() - 10;
         runWrite("SET");
         if (hasLaterReport) {
@@ -768,30 +1034,111 @@ class FutureTimestampTest {
         assertThat(readValue()).hasValue("first");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 10})
+    void aRepeatedReportThatWasDeletedBeforeAnUpgradeIsAcknowledged(int deleteCount) {
+        assertRepeatedReportIsAcknowledgedAfterUpgrade(deleteCount);
+    }
+
     @Test
     @ExpectedToFail(
-            value = "A DEL from before feature level 4 has no write time, like one under wrong clocks",
+            value = "The eleventh DEL has no write time, and its timestamp could be that of one under wrong clocks",
             withExceptions = AssertionError.class)
-    void aRepeatedReportThatWasDeletedBeforeAnUpgradeIsAcknowledged() {
-        cluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
-        MixedReleases releases = MixedReleases.initializeCluster(cluster, 3, TokenScheme.GROUPED, FeatureLevel.LEVEL_3);
-        var report = new EventTimeWrite(getTrueTimeMillis() + 240_000, "ahead".getBytes(StandardCharsets.UTF_8));
-        sendReport(report.eventTimeMillis(), "ahead");
+    void aRepeatedReportThatWasDeletedElevenTimesBeforeAnUpgradeIsAcknowledged() {
+        assertRepeatedReportIsAcknowledgedAfterUpgrade(11);
+    }
+
+    private void assertRepeatedReportIsAcknowledgedAfterUpgrade(int deleteCount) {
+        MixedReleases releases = createEarlierReleaseCluster();
+        long eventTimeMillis = getTrueTimeMillis() + 240_000;
+        sendReport(eventTimeMillis, "ahead");
+        for (int index = 0; index < deleteCount; index++) {
+            runWrite("DEL");
+        }
+        upgradeAllNodes(releases);
+
+        assertThat(runReport(eventTimeMillis, "ahead")).isInstanceOf(WriteResult.class);
         runWrite("DEL");
+        assertThat(runReport(getTrueTimeMillis(), "present")).isInstanceOf(WriteResult.class);
+        assertThat(readValue()).isEmpty();
+    }
+
+    @Test
+    void noSetUnderWrongClocksLooksAsIfItFollowedAValidReport() {
+        sendReport(getTrueTimeMillis() - 1000, "initial");
+        setClockSkews(Duration.ofMinutes(4));
+
+        for (int index = 0; index < 300; index++) {
+            runWrite("SET");
+
+            assertThat(readRecord().orElseThrow().version().timestampMicros() % 1000)
+                    .isGreaterThan(10 * Versions.WRITE_STEP_MICROS);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The SET exceeds the reservation, and no report passes a timestamp within the limit on event times",
+            withExceptions = AssertionError.class)
+    void aReportTakesEffectAfterASetAboveTheFutureReportOfAnInterruptedImport() {
+        interruptImport(new EventTimeWrite(getTrueTimeMillis() + 240_000, new byte[1]).toRecord(0));
+        runWrite("SET");
+
+        assertThat(runReport(getTrueTimeMillis() + 10, "later")).isInstanceOf(WriteResult.class);
+        assertThat(readValue()).hasValue("later");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A SET from before feature level 4 has no write time, so its timestamp counts once that has passed",
+            withExceptions = AssertionError.class)
+    void theTimesOfARestoreFindASetFromBeforeAnUpgradeAfterItsFutureTimestampHasPassed() {
+        MixedReleases releases = createEarlierReleaseCluster();
+        sendReport(getTrueTimeMillis() + 120_000, "ahead");
+        long minMicros = (getTrueTimeMillis() - 1000) * 1000;
+        runWrite("SET");
+        long maxMicros = (getTrueTimeMillis() + 1000) * 1000;
+        upgradeAllNodes(releases);
+        cluster.runFor(Duration.ofMinutes(3));
+        var selection = new KeyReplacer.Selection(minMicros, maxMicros, false, getTrueTimeMillis() * 1000);
+
+        KeyReplacer.Result result = cluster.runCommand(
+                "restore",
+                callback -> cluster.getNode("a1")
+                        .getNode()
+                        .getBackupService()
+                        .replaceKeys(
+                                List.of(new KeyedValue(KEY, createJobValue())),
+                                selection,
+                                permit -> permit.onComplete(null),
+                                callback));
+
+        assertThat(result.replacedCount() + result.undecidedCount()).isOne();
+    }
+
+    private MixedReleases createEarlierReleaseCluster() {
+        cluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
+        return MixedReleases.initializeCluster(cluster, 3, TokenScheme.GROUPED, FeatureLevel.LEVEL_3);
+    }
+
+    private void upgradeAllNodes(MixedReleases releases) {
         for (String name : List.of("a1", "b1", "c1")) {
             releases.upgradeNode(cluster.getNode(name));
             cluster.awaitSettled();
         }
         cluster.runFor(Duration.ofSeconds(10));
-        List<Object> outcomes = new ArrayList<>();
+    }
 
+    /** Returns the result or the failure. */
+    private Object runReport(long eventTimeMillis, String value) {
+        var report = new EventTimeWrite(eventTimeMillis, value.getBytes(StandardCharsets.UTF_8));
+        List<Object> outcomes = new ArrayList<>();
         this.<WriteResult>startRequest(
                 "b1",
                 (service, call) -> service.setNewer(KEY, report, call),
                 Callback.of(outcomes::add, outcomes::add));
         cluster.runUntil("the report is answered", () -> !outcomes.isEmpty());
-
-        assertThat(outcomes.getFirst()).isInstanceOf(WriteResult.class);
+        return outcomes.getFirst();
     }
 
     private void assertReportIsRefusedUntilTheTimestamp() {
@@ -850,6 +1197,18 @@ class FutureTimestampTest {
         }
     }
 
+    private void importOrSkipReport(long eventTimeMillis, String value) {
+        var report = new EventTimeWrite(eventTimeMillis, value.getBytes(StandardCharsets.UTF_8));
+        var job = new SimulatedJob(
+                SimulatedJob.Kind.IMPORT,
+                new KeyedValue(KEY, report.toRecord(0)),
+                cluster.getClient(),
+                (_, permit) -> permit.run(),
+                _ -> {});
+        job.startTask(cluster.getNode("a1"));
+        cluster.runUntil("the import has ended", job::hasEnded);
+    }
+
     private void runJob(String command, VersionedValue record) {
         SimulatedJob job = createJob(command, record);
         job.startTask(cluster.getNode("a1"));
@@ -868,6 +1227,17 @@ class FutureTimestampTest {
     private static VersionedValue createJobValue() {
         var version = new Version(1, WriteKind.PLAIN.createWriteId(0));
         return new VersionedValue(version, "job".getBytes(StandardCharsets.UTF_8), VersionedValue.NO_EXPIRY);
+    }
+
+    private void writeWhileClocksAreAheadAndReset(String command) {
+        writeWhileClocksAreAhead(command);
+        resetKey();
+    }
+
+    private void resetKey() {
+        runWrite("DEL");
+        restoreReport("RESTOREREPORT", 0, "reset");
+        cluster.runFor(Duration.ofSeconds(1));
     }
 
     /** Also checks that the key then drops no report silently, before any reset. */

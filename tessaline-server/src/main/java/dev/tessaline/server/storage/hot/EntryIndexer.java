@@ -125,7 +125,7 @@ final class EntryIndexer {
         entry.replacedAddress = replacedAddress;
         entry.logPosition = logPosition;
         entry.fingerprint = record.isRestoredValue()
-                ? RecordHeader.addValueChecksum(computeFingerprint(), valueChecksum)
+                ? RecordHeader.addValueChecksum(computeFingerprint(), record.getExpiresAtMillis(), valueChecksum)
                 : computeFingerprint();
         entry.purgeDueMillis = RecordHeader.computePurgeDueMillis(
                 record.getVersion(), record.isTombstone(), record.getExpiresAtMillis());
