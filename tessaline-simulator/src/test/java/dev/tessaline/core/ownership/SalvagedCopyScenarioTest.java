@@ -15,11 +15,14 @@ import dev.tessaline.simulator.client.SimulatedJob;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.disk.SimulatedDisk;
+import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy that has lost its metadata and kept its records. */
@@ -70,8 +73,9 @@ class SalvagedCopyScenarioTest {
         assertThat(scenario.ownerB.getStoredValue(Key.of(KEY))).isNull();
     }
 
-    @Test
-    void snapshotFromAfterARecoveryOfThreeSalvagedCopiesRevivesNoPurgedKey() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void snapshotFromAfterARecoveryOfThreeSalvagedCopiesRevivesNoPurgedKey(boolean peerRestarts) {
         // The other nodes keep the membership.
         var large = new OwnershipScenario(6);
         List<SimulatedNode> nodes = large.cluster.getNodes().getActiveNodes();
@@ -83,7 +87,18 @@ class SalvagedCopyScenarioTest {
         large.cluster.delete(large.ownerA.getName(), KEY);
         large.cluster.getLiveness().awaitTombstonesPurged();
 
-        large.rollBackUndetected(large.ownerA, snapshot);
+        if (peerRestarts) {
+            // The restored node keeps its old copy until the peer has merged it.
+            NetworkRule lostPulls = large.network.drop(OwnershipScenario.matchTransferRequests(large.ownerA));
+            large.rollBackUndetected(large.ownerA, snapshot);
+            large.ownerB.restart();
+            large.awaitVoting(large.ownerB);
+            large.cluster.runFor(LONG_WAIT);
+            assertThat(large.ownerA.getStoredValue(Key.of(KEY))).isNotNull();
+            lostPulls.remove();
+        } else {
+            large.rollBackUndetected(large.ownerA, snapshot);
+        }
         large.cluster.awaitSettled();
 
         assertThat(nodes).allMatch(node -> node.getStoredValue(Key.of(KEY)) == null);

@@ -2,6 +2,7 @@ package dev.tessaline.core.repair.protocol;
 
 import dev.tessaline.core.replication.context.PurgeFence;
 import dev.tessaline.core.ring.IntervalSnapshot;
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireFormatException;
@@ -82,6 +83,20 @@ public final class RecordBatch implements Encodable {
 
     public long getSizeBytes() {
         return sizeBytes;
+    }
+
+    /** Returns this batch as if its source had taken part in no purge round in {@code ranges}. */
+    public RecordBatch withInitialRound(RangeSet ranges) {
+        if (ranges.isEmpty()) {
+            return this;
+        }
+        long[] replicatedRounds = new long[records.size()];
+        Arrays.setAll(
+                replicatedRounds,
+                index -> ranges.contains(records.get(index).key().getToken())
+                        ? PurgeBounds.INITIAL.replicatedRound()
+                        : sourceReplicatedRounds[index]);
+        return new RecordBatch(records, replicatedRounds);
     }
 
     /** Returns the records that cannot be older than a tombstone that the owner of {@code fence} has erased. */

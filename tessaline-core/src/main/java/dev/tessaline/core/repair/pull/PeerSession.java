@@ -61,6 +61,7 @@ public final class PeerSession implements LocalCopy.Writer {
     private final Set<RecordLoader> loaders = new LinkedHashSet<>();
     private @Nullable Long peerProcessId;
     private @Nullable Long lastProgressNanos;
+    private RangeSet rangesWithoutPurges = RangeSet.EMPTY;
     private long mergedBytes;
     private int throttledStepCount;
     private boolean open = true;
@@ -110,6 +111,11 @@ public final class PeerSession implements LocalCopy.Writer {
             return context.getTimeNanos();
         }
         return lastProgressNanos != null ? lastProgressNanos : defaultNanos;
+    }
+
+    /** Makes the peer's records in {@code peerRanges} count as read before any purge round, although its bounds there are unknown. */
+    public void setRangesWithoutPurges(RangeSet peerRanges) {
+        rangesWithoutPurges = peerRanges;
     }
 
     public boolean isOpen() {
@@ -225,7 +231,7 @@ public final class PeerSession implements LocalCopy.Writer {
             return;
         }
         long sizeBytes = batch.getSizeBytes();
-        context.copy().mergeRecords(batch, initialBounds, sink, failure -> {
+        context.copy().mergeRecords(batch.withInitialRound(rangesWithoutPurges), initialBounds, sink, failure -> {
             permit.release(sizeBytes);
             continueIfOpen(failure, () -> {
                 mergedBytes += sizeBytes;

@@ -69,6 +69,7 @@ final class SnapshotAttempt implements RangePull.Listener {
             session.close();
             context.copy().resetRanges(outdated, onFinished);
         } else {
+            session.setRangesWithoutPurges(findRangesWithoutPurges());
             forgetLostPurges();
             keepStoresDuringCatchUp();
             startPulls();
@@ -182,6 +183,18 @@ final class SnapshotAttempt implements RangePull.Listener {
                 context.copy().findOwnedRanges(session.getRanges()),
                 (local, source) -> local.isUnknown() && isOutdated(PurgeBounds.INITIAL, source)));
         return outdated;
+    }
+
+    /**
+     * Returns where the source is an owner with unknown bounds, which has missed every purge of the local owner. A partial copy is
+     * exempt: its purged round can precede the recovery that made the source an owner.
+     */
+    private RangeSet findRangesWithoutPurges() {
+        return Intervals.getRanges(findIntervals(
+                context.copy().findOwnedRanges(session.getRanges()),
+                (local, source) -> !local.partial()
+                        && source.bounds().isUnknown()
+                        && source.replica().role() == Role.OWNER));
     }
 
     private static boolean isOutdated(PurgeBounds local, CopyState source) {
