@@ -17,6 +17,7 @@ public final class Testbed implements AutoCloseable {
     private final @Nullable PrivateNetwork network;
     private final PreloadedFaults preloadedFaults;
     private final LocalCluster cluster;
+    private final LinkCapacity linkCapacity;
 
     /** Starts a cluster; {@code loopbackHosts} is used unless {@code features} has NETWORK. */
     public Testbed(ClusterSettings settings, NodeHosts loopbackHosts, int nodeCount, Set<TestbedFeature> features)
@@ -32,6 +33,7 @@ public final class Testbed implements AutoCloseable {
             Set<TestbedFeature> features,
             LinkCapacity linkCapacity)
             throws IOException, InterruptedException {
+        this.linkCapacity = linkCapacity;
         network = features.contains(TestbedFeature.NETWORK) || linkCapacity.isLimited()
                 ? new PrivateNetwork(linkCapacity)
                 : null;
@@ -42,6 +44,11 @@ public final class Testbed implements AutoCloseable {
 
     public LocalCluster getCluster() {
         return cluster;
+    }
+
+    /** Returns the capacity of each node's link while no fault limits it. */
+    public LinkCapacity getLinkCapacity() {
+        return linkCapacity;
     }
 
     public PreloadedFaults getPreloadedFaults() {

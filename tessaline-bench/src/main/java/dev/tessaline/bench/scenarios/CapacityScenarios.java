@@ -2,6 +2,7 @@ package dev.tessaline.bench.scenarios;
 
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeProcess;
+import dev.tessaline.bench.faults.LinkCapacity;
 import dev.tessaline.bench.load.LatencyTarget;
 import dev.tessaline.bench.load.LoadGenerator;
 import dev.tessaline.bench.load.Pacing;
@@ -20,6 +21,9 @@ final class CapacityScenarios {
     private static final List<Integer> CONCURRENCIES_PER_NODE = List.of(256, 1024, 4096, 16_384);
     /** Once the rate stops growing at this median latency, a higher concurrency only lengthens the queues. */
     private static final double SATURATED_LATENCY_MILLIS = 250;
+
+    /** A slower link needs most of the request timeout for the 2 MiB that a node admits at first, so overload can cause timeouts. */
+    private static final double MIN_MEGABITS_PER_SECOND_WITHOUT_TIMEOUTS = 20;
 
     private static final int OVERLOAD_FACTOR = 3;
     private static final LatencyTarget RECOVERY = new LatencyTarget(3, 1, 2);
@@ -48,7 +52,7 @@ final class CapacityScenarios {
      * Offers three times the peak. The time to recover includes the requests that are outstanding when the offer ends. The peak is
      * measured again afterwards, since the nodes may have become faster, and the higher one counts.
      */
-    void offerOverload() throws IOException, InterruptedException {
+    void offerOverload(LinkCapacity linkCapacity) throws IOException, InterruptedException {
         load.stop();
         double earlierPeakRate = measurePeakRate();
         long residentBytes = readMaxResidentBytes();
@@ -57,10 +61,14 @@ final class CapacityScenarios {
         PhaseResult overload = generator.endPhase("overload");
         load.beginEvent("after overload", RECOVERY);
         PhaseResult drain = generator.stopLoad("overload drains");
+        boolean allowsTimeouts = linkCapacity.megabitsPerSecond() > 0
+                && linkCapacity.megabitsPerSecond() < MIN_MEGABITS_PER_SECOND_WITHOUT_TIMEOUTS;
         for (PhaseResult phase : List.of(overload, drain)) {
             load.expectThat(
-                    phase.failures().keySet().stream().noneMatch(failure -> failure.startsWith("OVERLOADED")),
-                    "requests were refused instead of slowed in phase '%s': %s"
+                    phase.failures().keySet().stream()
+                            .allMatch(failure -> failure.startsWith("BACKLOG")
+                                    || (allowsTimeouts && !failure.startsWith("OVERLOADED"))),
+                    "requests failed instead of being slowed in phase '%s': %s"
                             .formatted(phase.name(), phase.failures()));
         }
         load.start();

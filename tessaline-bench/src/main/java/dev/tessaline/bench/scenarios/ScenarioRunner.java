@@ -146,7 +146,7 @@ public final class ScenarioRunner {
             case SLOW_LINK -> degradations.slowLink(settings.slowLink());
             case SLOW_CPU -> degradations.slowCpu();
             case CHURN_SLOW_CPU -> membership.joinFiveWhileTwoLeaveWithLessCpu();
-            case OVERLOAD -> capacities.offerOverload();
+            case OVERLOAD -> capacities.offerOverload(testbed.getLinkCapacity());
             case VACANCY -> capacities.createVacancy();
             case NEW_CLUSTER -> {} // It has run before the preload.
             case ROLLING_RESTART -> degradations.restartEachNode();
