@@ -39,6 +39,7 @@ final class RecordImport {
     private static final int MIN_REMAINING_TIME_FACTOR = 5;
 
     private final JobWriter writer;
+    private final WriteDates writeDates;
     private final TimeAdmission timeAdmission;
     private final Key key;
     private final ImportedRecord record;
@@ -64,6 +65,7 @@ final class RecordImport {
 
     RecordImport(Operation.Context context, Key key, ImportedRecord record, ClientCall<ImportedRecord.Outcome> call) {
         this.writer = context.jobWriter();
+        this.writeDates = context.writeDates();
         this.timeAdmission = context.timeAdmission();
         this.rounds = context.rounds();
         this.startNanos = rounds.getTimeNanos();
@@ -101,12 +103,10 @@ final class RecordImport {
         }
         Consumer<JobRead> onRead = read -> {
             VersionedValue found = read.getStoredRecord().value();
-            if (found != null
-                    && !read.isAbsent(found)
-                    && precludesImport(found.version(), read.getStoredRecord().time())) {
-                handleRead(read);
-            } else {
+            if (found == null || read.isAbsent(found)) {
                 storeRecord(reservation);
+            } else {
+                compareWithValue(read, () -> storeRecord(reservation), () -> handleRead(read));
             }
         };
         writer.readKey(key, call, Callback.of(onRead, this::reportFailure));
@@ -164,31 +164,43 @@ final class RecordImport {
             reserveVersion(read, report);
         } else if (Expiry.mayBeExpired(found.expiresAtMillis(), now)) {
             reportFailure(RequestException.createClusterTimeError());
-        } else if (read.hasSameState(report) ? read.needsWrite(report) : !precludesImport(found.version(), now)) {
+        } else if (!read.hasSameState(report)) {
+            compareWithValue(read, () -> reserveVersion(read, report), () -> finishImport(read, false));
+        } else if (read.needsWrite(report)) {
             reserveVersion(read, report);
         } else {
-            finishImport(read, read.hasSameState(report));
+            finishImport(read, true);
         }
-    }
-
-    /** Returns whether a value of the version {@code found} stays. The record must have an event time. */
-    private boolean precludesImport(Version found, TimeBounds now) {
-        long eventTimeMillis = record.eventTimeMillis().orElseThrow();
-        return isLater(found, eventTimeMillis, now) && !isEarlierLine(found, eventTimeMillis);
     }
 
     /**
-     * A restored report is compared by its event time, and the import wins a tie. It loses one with a dated write, whose date may stem
-     * from clocks that were behind, and so counts only while the timestamp is far in the future.
+     * Compares the record, which must have an event time, with the value that {@code read} has found. If that is no report and its timestamp
+     * is far in the future, the key's date decides.
      */
-    private boolean isLater(Version found, long eventTimeMillis, TimeBounds now) {
-        if (Versions.isDatedWrite(found)) {
-            return timeAdmission.isFarInFuture(found.timestampMicros() / 1000, now)
-                    ? Versions.getOrderTimeMillis(found) >= eventTimeMillis
-                    : found.timestampMicros() > eventTimeMillis * 1000;
+    private void compareWithValue(JobRead read, Runnable onLater, Runnable onOutdated) {
+        long eventTimeMillis = record.eventTimeMillis().orElseThrow();
+        StoredRecord stored = read.getStoredRecord();
+        Version found = Objects.requireNonNull(stored.value()).version();
+        if (Versions.getEventTimeMillis(found).isEmpty()
+                && timeAdmission.isFarInFuture(found.timestampMicros() / 1000, stored.time())) {
+            Consumer<WriteDates.Order> onRead =
+                    order -> (eventTimeMillis > order.dateMillis() ? onLater : onOutdated).run();
+            writeDates.readOrder(key, found, call.getDeadlineNanos(), Callback.of(onRead, this::reportFailure));
+        } else if (isLater(found, eventTimeMillis) && !isEarlierLine(found, eventTimeMillis)) {
+            onOutdated.run();
+        } else {
+            onLater.run();
         }
-        return found.isReport()
-                ? Versions.getOrderTimeMillis(found) > eventTimeMillis
+    }
+
+    /**
+     * A restored report is compared by its event time, and the import wins a tie. A dated write is compared by its timestamp, since its date
+     * may stem from clocks that were behind.
+     */
+    private static boolean isLater(Version found, long eventTimeMillis) {
+        OptionalLong foundMillis = Versions.getEventTimeMillis(found);
+        return foundMillis.isPresent()
+                ? foundMillis.getAsLong() > eventTimeMillis
                 : found.timestampMicros() > eventTimeMillis * 1000;
     }
 

@@ -494,6 +494,36 @@ class FutureTimestampTest {
         assertThat(readValue()).hasValue("set");
     }
 
+    @ParameterizedTest
+    @CsvSource({"SET, false", "IMPORT, false", "SET, true", "IMPORT, true"})
+    void anImportedReportIsOrderedAgainstAValueByItsTrueTime(String command, boolean hasReportHistory) {
+        if (hasReportHistory) {
+            writeWhileClocksAreAheadAndReset("SET");
+        } else {
+            purgeWhileClocksAreAhead();
+        }
+        cluster.runFor(Duration.ofSeconds(30));
+        long beforeMillis = getTrueTimeMillis() - JobWriter.MAX_BACKDATING.toMillis();
+        runWrite(command);
+
+        importOrSkipReport(beforeMillis, "before");
+        assertThat(readValue()).hasValue(command.equals("SET") ? "set" : "job");
+
+        importOrSkipReport(getTrueTimeMillis() + 10, "after");
+        assertThat(readValue()).hasValue("after");
+        sendReport(beforeMillis, "before");
+        assertThat(readValue()).hasValue("after");
+    }
+
+    @Test
+    void anImportedReportReplacesNoValueWithoutADate() {
+        writeWhileClocksAreAhead("SET");
+
+        importOrSkipReport(getTrueTimeMillis(), "undecided");
+
+        assertThat(readValue()).hasValue("set");
+    }
+
     @Test
     void aSlowSetAdmitsNoReportFromBeforeAConcurrentDelete() {
         writeWhileClocksAreAheadAndReset("SET");
