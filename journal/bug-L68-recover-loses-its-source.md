@@ -11,6 +11,7 @@
 - A recovering node remembers which processes have reported a copy since the request. If another process of such a node answers without a copy, or says that it started stale, the node forgets the request and the recovery, as a restart would.
   The range stays unavailable, and the copies stay. A new request starts afresh.
 - A node that has lost only its records still reports a copy, hence the second condition. It is a new flag in the range report, sent from level 4.
+- A source that restarts twice between two answers counts as lost too ([L77](bug-L77-source-restarts-twice.md)).
 - The command does not repeat its request once a node has restarted stale, has restarted twice between two answers, or has restarted with an earlier release. It fails after 10 s without work, and names the node.
   It learns that from a new measure in the health report, which earlier releases skip, and `status` shows as `started_stale`.
 
@@ -24,7 +25,7 @@
   Gossip could name the process that ran at the request, but it is often behind just then, because the operator has restarted the wiped nodes.
 - Below level 4, the source loses its records and keeps its metadata.
 
-**Cost.** After a stale start of any holder, also one with a partial copy, the operator must run the command again. What was copied is kept.
+**Cost.** After a stale start of any holder, also one with a partial copy, or two restarts between its answers, the operator must run the command again. What was copied is kept.
 
-**Tests.** `RecoveryScenarioTest.recoveryStopsIfItsSourceRestartsWithoutItsRecords` failed with a stale quorum in all four cases. It also reads every key once the volume is back. The former expected failure in `DiskConfirmationScenarioTest` passes.
+**Tests.** `RecoveryScenarioTest.recoveryStopsIfItsSourceRestartsWithoutItsRecords` failed with a stale quorum in all four cases. It also reads every key once the volume is back. It replaces the expected failure in `DiskConfirmationScenarioTest`, which only required that no node votes.
 `RecoveryMonitorTest` covers the command.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.core.health.ProblemKind;
-import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.node.status.ConfirmationOutcome;
 import dev.tessaline.core.node.status.ProblemFinder;
@@ -130,28 +129,6 @@ class DiskConfirmationScenarioTest {
 
         assertThat(scenario.cluster.getStatus("c1").unavailableRanges())
                 .isEqualTo(RangeSet.of(new TokenRange(Long.MIN_VALUE, -1)));
-    }
-
-    @Test
-    void recoveryWaitsForASourceThatRestartsWithoutItsVolume() {
-        OwnershipScenario scenario = new OwnershipScenario(3);
-        scenario.writeKeys(scenario.ownerC);
-        scenario.cluster.acceptDataLoss();
-        scenario.ownerA.restartWithDisk(SimulatedDisk::wipe);
-        scenario.ownerB.restartWithDisk(SimulatedDisk::wipe);
-        scenario.cluster.runFor(LONG_WAIT);
-        scenario.network.drop(packet -> packet.lane() == Lane.BULK);
-        scenario.cluster.<RangeSet>runCommand(
-                "recover", callback -> scenario.ownerA.getAdmin().recoverUnavailableRanges(callback::onSuccess));
-        scenario.cluster.runFor(LONG_WAIT);
-
-        scenario.ownerC.restartWithDisk(SimulatedDisk::wipe);
-        scenario.network.heal();
-        scenario.cluster.runFor(LONG_WAIT.multipliedBy(2));
-
-        assertThat(OwnershipScenario.isVoting(scenario.ownerA))
-                .as("a1 votes with an empty copy")
-                .isFalse();
     }
 
     @Test

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults that follow the request of {@code recover}, whose losses the operator has not accepted. c1 has the only copy. */
@@ -55,11 +56,32 @@ class RecoveryScenarioTest {
         cluster.runFor(LONG_WAIT.multipliedBy(2));
 
         assertThat(wipedNodes).noneMatch(OwnershipScenario::isVoting);
-        source.restartWithDisk(disk -> disk.rollBack(volume));
-        cluster.runFor(LONG_WAIT);
+        assertRecoveryKeepsEveryKeyOf(volume);
+    }
+
+    /** The process that started stale answers no recovering node, and its successor finds the directory intact. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recoveryStopsIfAnUnobservedProcessOfItsSourceLostTheRecords(boolean gossipIsLate) {
+        NetworkRule transfers = dropTransfers();
         requestRecovery();
-        cluster.awaitSettled();
-        scenario.assertReadable(source, valueIds);
+        cluster.runFor(LONG_WAIT);
+        DiskImage volume = source.getDisk().getImage().copy();
+
+        NetworkRule rangeMessages = scenario.network.drop(OwnershipScenario.matchRangeMessages(source));
+        NetworkRule gossip =
+                scenario.network.drop(OwnershipScenario.matchGossip(source).and(_ -> gossipIsLate));
+        source.restartWithDisk(SimulatedDisk::corrupt);
+        cluster.runFor(Duration.ofSeconds(5));
+        source.restart();
+        rangeMessages.remove();
+        transfers.remove();
+        cluster.runFor(LONG_WAIT);
+        gossip.remove();
+        cluster.runFor(LONG_WAIT);
+
+        assertThat(wipedNodes).noneMatch(OwnershipScenario::isVoting);
+        assertRecoveryKeepsEveryKeyOf(volume);
     }
 
     @Test
@@ -163,6 +185,14 @@ class RecoveryScenarioTest {
         cluster.runFor(LONG_WAIT.multipliedBy(2));
 
         assertThat(scenario.countEvents(OwnershipEvent.RECOVERY_STARTED)).isEqualTo(recoveryCount);
+    }
+
+    private void assertRecoveryKeepsEveryKeyOf(DiskImage volume) {
+        source.restartWithDisk(disk -> disk.rollBack(volume));
+        cluster.runFor(LONG_WAIT);
+        requestRecovery();
+        cluster.awaitSettled();
+        scenario.assertReadable(source, valueIds);
     }
 
     private NetworkRule dropTransfers() {

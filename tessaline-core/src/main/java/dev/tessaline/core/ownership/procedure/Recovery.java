@@ -1,7 +1,6 @@
 package dev.tessaline.core.ownership.procedure;
 
 import dev.tessaline.core.ownership.descriptor.Claim;
-import dev.tessaline.core.ownership.descriptor.ProcessRef;
 import dev.tessaline.core.ownership.message.RangeReport;
 import dev.tessaline.core.ownership.message.RangeRequest;
 import dev.tessaline.core.ownership.peer.CopyCensus;
@@ -10,6 +9,7 @@ import dev.tessaline.core.ownership.peer.RangeClient;
 import dev.tessaline.core.ownership.state.LocalRange;
 import dev.tessaline.core.ownership.state.OwnershipContext;
 import dev.tessaline.core.ownership.state.RangeWork;
+import dev.tessaline.core.ownership.state.RangeWork.RecoverySource;
 import dev.tessaline.core.ownership.state.SnapshotPull;
 import dev.tessaline.core.ownership.state.TakeoverState;
 import dev.tessaline.core.ownership.status.MoveKind;
@@ -177,40 +177,63 @@ final class Recovery implements RangeProcedure {
 
     private CopySearch searchForCopies(LocalRange range, RangeRequest request) {
         CopySearch search = new CopySearch(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-        Map<NodeId, ProcessRef> sources = range.getWork().recoverySources;
+        Map<NodeId, RecoverySource> sources = range.getWork().recoverySources;
         for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
             Set<NodeId> candidates = locator.listCandidates(range, rack, SEARCHED_NODES_PER_RACK);
             candidates.addAll(census.listHolders(range.getTokens(), rack));
             candidates.addAll(sources.keySet());
             for (NodeId node : candidates) {
                 RangeReport report = client.askPeer(range, node, rack, request);
-                if (report != null && hasLostCopy(sources.get(node), report)) {
+                Member member = context.findPeer(node);
+                if (member == null || context.isInOtherRack(node, rack)) {
+                    continue;
+                }
+                RecoverySource source = sources.get(node);
+                if (report == null || isRestartUnknownToGossip(source, report, member)) {
+                    // A member that is DOWN may hold the only copy. Only an operator's removal ends the wait for it.
+                    search.missingNodes().add(node);
+                } else if (mayHaveLostCopy(source, report, member)) {
                     search.lostSources().add(node);
-                } else if (report != null && report.record().holdsData()) {
-                    sources.put(node, report.process());
+                } else if (report.record().holdsData()) {
+                    if (source == null || isProcessOf(member, report)) {
+                        // Otherwise gossip may have the generation of a later process than that of the report.
+                        sources.put(node, new RecoverySource(report.process(), member.generation()));
+                    }
                     // Voting copies go first, since merging a copy with a higher purged round erases what was merged
                     // before.
                     search.copyHolders()
                             .add(report.voting() ? 0 : search.copyHolders().size(), node);
-                } else if (report != null) {
+                } else {
                     sources.remove(node);
-                } else if (context.findPeer(node) != null && !context.isInOtherRack(node, rack)) {
-                    // A member that is DOWN may hold the only copy. Only an operator's removal ends the wait for it.
-                    search.missingNodes().add(node);
                 }
             }
         }
         return search;
     }
 
+    /** Only gossip tells how many processes have followed that of {@code source}. */
+    private static boolean isRestartUnknownToGossip(
+            @Nullable RecoverySource source, RangeReport report, Member member) {
+        return hasRestarted(source, report) && !isProcessOf(member, report);
+    }
+
     /**
-     * A process deletes its copy only once its rack has another. A node that has lost only its records still reports a copy.
-     *
-     * @param holder the process of the same node that last reported a copy, if any
+     * A process deletes its copy only once its rack has another. A node that has lost only its records still reports a copy, and
+     * only its first process after that loss starts stale.
      */
-    private static boolean hasLostCopy(@Nullable ProcessRef holder, RangeReport report) {
-        return holder != null
-                && !holder.equals(report.process())
-                && (report.startedStale() || !report.record().holdsData());
+    private static boolean mayHaveLostCopy(@Nullable RecoverySource source, RangeReport report, Member member) {
+        return source != null
+                && hasRestarted(source, report)
+                && (report.startedStale()
+                        || !report.record().holdsData()
+                        || member.generation() > source.generation() + 1);
+    }
+
+    private static boolean hasRestarted(@Nullable RecoverySource source, RangeReport report) {
+        return source != null && !source.process().equals(report.process());
+    }
+
+    private static boolean isProcessOf(Member member, RangeReport report) {
+        return member.processId() == report.process().processId();
     }
 }

@@ -32,6 +32,9 @@ public final class RangeWork {
     /** What the range waits for, and the uptimes at which {@code kind} and {@code cause} took their values. */
     public record Wait(MoveKind kind, WaitCause cause, NodeId peer, long kindStartNanos, long causeStartNanos) {}
 
+    /** A process that has reported a copy, and the generation that gossip then had for its node. */
+    public record RecoverySource(ProcessRef process, long generation) {}
+
     public final List<RangeCall> calls = new ArrayList<>();
     public final List<SnapshotPull> pulls = new ArrayList<>();
 
@@ -46,7 +49,7 @@ public final class RangeWork {
     public boolean recoveryRequested;
 
     /** The processes that have reported a copy of the range since the latest request for a recovery. */
-    public final Map<NodeId, ProcessRef> recoverySources = new TreeMap<>();
+    public final Map<NodeId, RecoverySource> recoverySources = new TreeMap<>();
 
     private final Map<Timeout, Long> deadlinesNanos = new EnumMap<>(Timeout.class);
     private @Nullable Wait previousWait;

@@ -10,8 +10,7 @@ public enum OwnershipEvent {
     TAKEOVER_FINISHED("rebuilt %s last owned by %s"),
     CLAIM_WITHDRAWN("withdrew the claim on %s in favour of %s"),
     RECOVERY_STARTED("started to recover %s of %s with accepted data loss"),
-    RECOVERY_STOPPED(
-            "stopped recovering %s, because %s has restarted with a blank, corrupt or outdated data directory"),
+    RECOVERY_STOPPED("stopped recovering %s, because %s has restarted and may have lost its copy"),
     RESTARTED_WITH_BOTH_WITNESSES("caught up on %s from both witnesses, among them %s"),
     RESTARTED_WITH_ONE_WITNESS("caught up on %s from %s, without the other witness or a claimant"),
     ROLE_SUPERSEDED("gave up %s to a newer entry of %s"),
