@@ -33,12 +33,23 @@ public final class RetryingPipeline implements AutoCloseable {
     private final List<NodeAddress> addresses;
     private final ClientSettings settings;
     private final ClusterIdentity cluster;
+    private final Duration retryTimeout;
     private int addressIndex;
     private NodeClient client;
     private boolean connectionPrepared;
 
     public RetryingPipeline(
             List<NodeAddress> addresses, int firstAddressIndex, ClientSettings settings, ClusterIdentity cluster) {
+        this(addresses, firstAddressIndex, settings, cluster, RETRY_TIMEOUT);
+    }
+
+    RetryingPipeline(
+            List<NodeAddress> addresses,
+            int firstAddressIndex,
+            ClientSettings settings,
+            ClusterIdentity cluster,
+            Duration retryTimeout) {
+        this.retryTimeout = retryTimeout;
         this.cluster = cluster;
         this.addresses = addresses;
         this.settings = settings;
@@ -46,21 +57,26 @@ public final class RetryingPipeline implements AutoCloseable {
         this.client = new NodeClient(addresses.get(addressIndex), settings);
     }
 
-    /** Runs {@code commands}, and fails on a permanent error or when no command has succeeded for a minute. */
+    /** Runs {@code commands}, and fails on a permanent error or when no command has succeeded for a minute, nor at any address. */
     public void executeCommands(List<List<byte[]>> commands, ReplyHandler handler)
             throws IOException, InterruptedException {
         int nextIndex = 0;
         long progressTimeNanos = System.nanoTime();
+        int failureCount = 0;
         while (nextIndex < commands.size()) {
             try {
                 prepareConnection();
                 for (int endIndex = sendWindow(commands, nextIndex); nextIndex < endIndex; nextIndex++) {
                     handler.handleReply(commands.get(nextIndex), client.readReply());
                     progressTimeNanos = System.nanoTime();
+                    failureCount = 0;
                 }
             } catch (ClientException failure) {
+                // Two hosts that do not answer take the whole retry timeout.
+                failureCount++;
                 if (failure.getKind() == Kind.PERMANENT
-                        || System.nanoTime() - progressTimeNanos > RETRY_TIMEOUT.toNanos()) {
+                        || (failureCount >= addresses.size()
+                                && System.nanoTime() - progressTimeNanos > retryTimeout.toNanos())) {
                     throw failure;
                 }
                 switchAddress();

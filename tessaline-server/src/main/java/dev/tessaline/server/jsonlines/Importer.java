@@ -9,12 +9,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Stores the records of a JSON Lines file, in file order for each key. Running it again is harmless. */
 public final class Importer {
+    /** Recent reports wait about 3 s. The input that is read meanwhile ages too, so an export of a live cluster passes this much per wait. */
+    private static final int READ_AHEAD_BYTES = 64 << 20;
+
     private Importer() {}
 
     /** Imports {@code input}. If a line is invalid, the lines before it are stored and no later one is. */
     public static void importRecords(TransferSettings settings, InputStream input, TransferProgress progress)
             throws IOException, InterruptedException {
-        JsonLinesReader reader = new JsonLinesReader(input);
+        try (var bufferedInput = new ReadAheadStream(input, READ_AHEAD_BYTES)) {
+            storeRecords(settings, new JsonLinesReader(bufferedInput), progress);
+        }
+    }
+
+    private static void storeRecords(TransferSettings settings, JsonLinesReader reader, TransferProgress progress)
+            throws IOException, InterruptedException {
         ImportTimeFilter timeFilter = ImportTimeFilter.fetchFromCluster(settings, progress);
         try (ParallelPipelines writers = new ParallelPipelines(
                 settings,
