@@ -1,15 +1,13 @@
-# H76: a pipeline of node-redis with large values threw `MOVED`
+# H76 and H82: a pipeline of node-redis with large values throws `MOVED`
 
-**Found by** a model tester of clients. 0.5.0 has it too.
+**Found by** a model tester of clients. 0.5.0 has it too. **H76 is open; H82 is fixed.**
 
 **How it showed.** In a join or a graceful restart, `execAsPipeline` with two values of 20 kB threw once per caller.
 
 **Cause.** The node recognizes a pipeline by the input that follows a command. node-redis stops writing after a command of 16 KiB until its socket has drained, so that command arrives alone.
 
-**Fix.** The node notices a command that follows an unanswered large one of its slot. For the next 1,024 commands of that connection, a large one counts as the start of a pipeline. None of 4,380 such pipelines then failed in the tester's run.
+**Tried and undone.** Commit 689a4b1b noticed a command that followed an unanswered large one of its slot, and then spared the large commands among the next 1,024. None of 4,380 such pipelines failed.
+A second model tester of clients found its cost (H82): plain `SET`s of 20 kB, of which 2% overlapped, got no redirect before a graceful stop. 12 to 15 calls then failed, against 1 before. That is the likelier use, so the commit was undone.
+Sparing every large command has the same fault.
 
-**What remains.** A connection's first such pipeline looks like a plain call, as one with a single command does. Sparing every large command would leave a client that writes only large values without any redirect, so that each graceful restart would fail its calls.
-
-**Cost.** A node-redis client that sends only overlapping large commands of one slot gets no redirect, like one that sends only pipelines.
-
-**Tests.** `RedirectTest.neverRedirectsAnExplicitPipelineOfNodeRedisThatArrivesInParts` failed before the fix; `redirectsASingleLargeCommandOfNodeRedis` guards the other side.
+**Tests.** `RedirectTest.neverRedirectsAnExplicitPipelineOfNodeRedisThatArrivesInParts` is expected to fail; `redirectsASingleLargeCommandOfNodeRedis` guards the other side.

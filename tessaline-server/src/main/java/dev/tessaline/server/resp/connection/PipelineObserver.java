@@ -17,20 +17,11 @@ final class PipelineObserver {
     private static final int DEPENDENCY_WINDOW_COMMANDS = 1024;
     private static final long DEPENDENCY_WINDOW_NANOS = Duration.ofSeconds(10).toNanos();
 
-    /** node-redis sends nothing after a command of this size until its socket has drained, so the rest of its batch arrives later. */
-    private static final int MIN_SPLITTING_COMMAND_BYTES = 16 << 10;
-
     private final int[] keyHashes = new int[TABLE_SIZE];
     private final long[] commandNumbers = new long[TABLE_SIZE];
     private final Effect[] effects = new Effect[TABLE_SIZE];
     /** The slot of the last command if further input had arrived with it. */
     private int precedingSlot = NO_SLOT;
-
-    /** The slot of the last command if it has {@code MIN_SPLITTING_COMMAND_BYTES}. */
-    private int precedingLargeSlot = NO_SLOT;
-
-    /** Until this command, a large one counts as the start of a batch, because a recent one was. */
-    private long splitBatchEndCount;
 
     private boolean inBatchOfOneSlot;
     private long commandCount;
@@ -39,18 +30,11 @@ final class PipelineObserver {
     private long dependencyEndNanos;
 
     /** Takes the arguments of {@link Redirector#findRedirect}. */
-    void observeCommand(
-            long token, Effect effect, long sizeBytes, int earlierCount, boolean hasLaterInput, long nowNanos) {
+    void observeCommand(long token, Effect effect, int earlierCount, boolean hasLaterInput, long nowNanos) {
         commandCount++;
         int slot = KeyTokens.getSlot(token);
-        if (slot == precedingLargeSlot && earlierCount > 0) {
-            splitBatchEndCount = commandCount + DEPENDENCY_WINDOW_COMMANDS;
-        }
-        boolean large = sizeBytes >= MIN_SPLITTING_COMMAND_BYTES;
-        boolean mayContinue = hasLaterInput || (large && commandCount < splitBatchEndCount);
-        inBatchOfOneSlot = mayContinue || slot == precedingSlot;
-        precedingSlot = mayContinue ? slot : NO_SLOT;
-        precedingLargeSlot = large ? slot : NO_SLOT;
+        inBatchOfOneSlot = hasLaterInput || slot == precedingSlot;
+        precedingSlot = hasLaterInput ? slot : NO_SLOT;
         if (earlierCount > 0 || hasLaterInput) {
             pipeliningEndCount = commandCount + PIPELINING_WINDOW_COMMANDS;
         }

@@ -109,12 +109,7 @@ public final class Redirector {
             pipeline = new PipelineObserver();
         }
         pipeline.observeCommand(
-                firstKeyToken,
-                effect.isRead() ? Effect.READ : effect,
-                request.getRawArguments().getSizeBytes(),
-                earlierCount,
-                hasLaterInput,
-                nowNanos);
+                firstKeyToken, effect.isRead() ? Effect.READ : effect, earlierCount, hasLaterInput, nowNanos);
         if (recent != null) {
             recent.recordCommand(request.getSequenceNumber(), earlierCount, hasLaterInput);
             expireRedirects(nowNanos, false);
