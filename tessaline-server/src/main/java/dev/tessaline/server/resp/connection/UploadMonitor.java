@@ -69,10 +69,12 @@ final class UploadMonitor {
         if (!parser.hasReservation()) {
             return;
         }
-        if (++checkCount >= MIN_SLOW_CHECKS) {
+        boolean fast = receivedBytes >= MIN_BYTES_PER_CHECK;
+        // A fast upload postpones the refusal of the first waiter, so it must stay an overtaker.
+        if (++checkCount >= MIN_SLOW_CHECKS && !fast) {
             account.recordSlowUpload();
         }
-        if (receivedBytes >= MIN_BYTES_PER_CHECK) {
+        if (fast) {
             slowCheckCount = 0;
             account.recordTransfer();
         } else if (++slowCheckCount
