@@ -183,8 +183,11 @@ final class RecordImport {
         Version found = Objects.requireNonNull(stored.value()).version();
         if (Versions.getEventTimeMillis(found).isEmpty()
                 && timeAdmission.isFarInFuture(found.timestampMicros() / 1000, stored.time())) {
-            Consumer<WriteDates.Order> onRead =
-                    order -> (eventTimeMillis > order.dateMillis() ? onLater : onOutdated).run();
+            Consumer<WriteDates.Order> onRead = order -> {
+                // In a repeated import, an earlier line of the key has the event time of this one as its date.
+                boolean winsTie = eventTimeMillis == order.dateMillis() && JobRead.isJobValueWithHistory(found);
+                (eventTimeMillis > order.dateMillis() || winsTie ? onLater : onOutdated).run();
+            };
             writeDates.readOrder(key, found, call.getDeadlineNanos(), Callback.of(onRead, this::reportFailure));
         } else if (isLater(found, eventTimeMillis) && !isEarlierLine(found, eventTimeMillis)) {
             onOutdated.run();

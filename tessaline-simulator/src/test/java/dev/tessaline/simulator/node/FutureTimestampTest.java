@@ -516,6 +516,20 @@ class FutureTimestampTest {
     }
 
     @Test
+    void aRepeatedImportOfAValueAndAFutureReportEndsWithTheReport() {
+        writeWhileClocksAreAheadAndReset("SET");
+        cluster.runFor(Duration.ofSeconds(30));
+        long eventTimeMillis = getTrueTimeMillis() + Duration.ofMinutes(2).toMillis();
+
+        for (int runIndex = 0; runIndex < 2; runIndex++) {
+            runWrite("IMPORT");
+            importOrSkipReport(eventTimeMillis, "report");
+
+            assertThat(readValue()).as("run %d", runIndex).hasValue("report");
+        }
+    }
+
+    @Test
     void anImportedReportReplacesNoValueWithoutADate() {
         writeWhileClocksAreAhead("SET");
 
