@@ -90,7 +90,9 @@ record LogEpochHistory(
             throw createMismatchError(directory);
         }
         throw new IOException(
-                "%s does not belong to %s, but to another node; attach this node's own volume, or an empty one to rebuild it from the other racks"
+                ("%s does not belong to %s, but to another node or to lost metadata; attach this node's own volume. If it is attached,"
+                                + " move the metadata aside and start again, which keeps the records for `recover`."
+                                + " An empty volume is rebuilt only if the other racks serve")
                         .formatted(directory.getRecordsDirectory(), directory.getMetadataDirectory()));
     }
 

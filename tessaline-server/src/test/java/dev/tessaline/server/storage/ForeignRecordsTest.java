@@ -52,6 +52,20 @@ class ForeignRecordsTest {
     }
 
     @Test
+    void refusalNamesTheStepThatKeepsTheRecordsOfLostMetadata() throws IOException {
+        writeRecords(other, MANY_RECORDS);
+        writeRecords(data, List.of());
+        swapPart("records");
+        assertThatThrownBy(() -> new TestStore(data).close()).hasMessageContaining("move the metadata aside");
+
+        Files.move(data.resolve("metadata"), directory.resolve("former-metadata"));
+
+        try (var store = new TestStore(data)) {
+            assertThat(store.scanAll()).containsExactlyInAnyOrderElementsOf(MANY_RECORDS);
+        }
+    }
+
+    @Test
     void distrustsButKeepsItsRecordsFromBeforeARebuild() throws IOException {
         writeRecords(data, MANY_RECORDS);
         Files.createDirectories(other.resolve("records"));
