@@ -7,3 +7,5 @@ A start with neither part draws a new directory id, so storage cannot tell this 
 The error and the manual now say to move the metadata aside, after which `recover` returned all 1,000 keys. `ForeignRecordsTest.refusalNamesTheStepThatKeepsTheRecordsOfLostMetadata` failed before.
 
 **H84 is open; no fix was tried.** If `metadata/` is a full volume of its own, every start exits with 1 and names `records/` as full. `DiskSpace` keeps a reserve only for the root and for `records/`. Nothing is lost, and 0.5.0 has it too.
+
+`FullDiskTest.opensWhileTheVolumeOfTheMetadataIsFull` is expected to fail.

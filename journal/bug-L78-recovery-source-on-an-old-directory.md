@@ -7,3 +7,5 @@
 **Cause.** No peer tells the node that its directory is old, so it starts UNPROVED and not STALE, and reports a copy. `Recovery.hasLostCopy` is then false.
 
 **Fix to try.** Stop at any new process of a source, and repeat the request only after a proved restart. That costs a second command after each reboot of a source.
+
+**Test.** `RecoveryScenarioTest.recoveryStopsIfItsSourceRestartsOnAnOldDirectoryWhileItReachesNoPeer` is expected to fail.

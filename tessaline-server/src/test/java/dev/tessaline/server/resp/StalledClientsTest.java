@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clients that hold client buffers while they read nothing, or send only a part of a command. */
 class StalledClientsTest {
@@ -71,6 +72,25 @@ class StalledClientsTest {
             assertThat(countReplies(client, remainingCount, reply)).isEqualTo(remainingCount);
             assertThat(client.isClosedByServer()).isTrue();
             assertThat(server.connect().runInline("EXISTS written")).isEqualTo(":0");
+        }
+    }
+
+    @Test
+    @Tag("slow")
+    @ExpectedToFail("a refusing connection closes as soon as it has no queued input")
+    void refusedPipelineGetsAReplyToACommandThatIsStillInTransit() throws Exception {
+        int readCount = 600;
+        try (TestServer server = startServer(8 << 20);
+                Socket socket = openSocket(server)) {
+            var client = new Client(socket);
+            sendPipeline(client, readCount);
+            client.send("*3\r\n$3\r\nSET\r\n$7\r\nwritten\r\n$4\r\nla");
+            assertThat(countReplies(client, readCount + WRITE_COUNT, VALUE)).isLessThan(readCount);
+            Thread.sleep(300);
+
+            client.send("te\r\n");
+
+            assertThat(client.readReply()).startsWith(REFUSAL);
         }
     }
 

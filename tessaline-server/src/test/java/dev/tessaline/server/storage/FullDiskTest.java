@@ -1,6 +1,7 @@
 package dev.tessaline.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
@@ -268,6 +269,19 @@ class FullDiskTest {
     }
 
     @Test
+    @ExpectedToFail(value = "no reserve is kept on the volume of the metadata", withExceptions = AssertionError.class)
+    void opensWhileTheVolumeOfTheMetadataIsFull() throws Exception {
+        Path metadata = mountVolume("metadata");
+        try (var store = new TestStore(directory, SETTINGS)) {
+            writeRecords(store);
+            waitForReserve(directory, 2 << 20);
+        }
+        fillVolume(metadata);
+
+        assertThatCode(() -> new TestStore(directory, SETTINGS).close()).doesNotThrowAnyException();
+    }
+
+    @Test
     void compressesReceivedRangesOnASmallDisk() throws Exception {
         var value = new VersionedValue(new Version(1, 1), new byte[3000], VersionedValue.NO_EXPIRY);
         List<KeyedValue> records = IntStream.range(0, DISK_BYTES / value.getValueLength())
@@ -319,8 +333,13 @@ class FullDiskTest {
     }
 
     private void mountRecordsVolume() throws IOException {
-        Path records = Files.createDirectory(directory.resolve("records"));
-        TestFiles.runProgram("mount", "--types=tmpfs", "--options=size=" + DISK_BYTES, "tmpfs", records.toString());
+        mountVolume("records");
+    }
+
+    private Path mountVolume(String name) throws IOException {
+        Path volume = Files.createDirectory(directory.resolve(name));
+        TestFiles.runProgram("mount", "--types=tmpfs", "--options=size=" + DISK_BYTES, "tmpfs", volume.toString());
+        return volume;
     }
 
     private void writeRecords(TestStore store) {

@@ -32,6 +32,7 @@ class RecoveryScenarioTest {
     private final SimulatedCluster cluster = scenario.cluster;
     private final SimulatedNode source = scenario.ownerC;
     private final List<SimulatedNode> wipedNodes = List.of(scenario.ownerA, scenario.ownerB);
+    private final DiskImage imageBeforeWrites = source.getDisk().getImage().copy();
     private Map<String, Integer> valueIds = Map.of();
 
     @BeforeEach
@@ -120,6 +121,31 @@ class RecoveryScenarioTest {
         mixed.runFor(LONG_WAIT);
 
         assertThat(upgradedNodes).noneMatch(OwnershipScenario::isVoting);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "no peer tells the source that its directory is old, so it still reports a copy",
+            withExceptions = AssertionError.class)
+    void recoveryStopsIfItsSourceRestartsOnAnOldDirectoryWhileItReachesNoPeer() {
+        source.restart();
+        cluster.runFor(LONG_WAIT);
+        NetworkRule transfers = dropTransfers();
+        requestRecovery();
+        cluster.runFor(LONG_WAIT);
+        cluster.acceptDataLoss();
+
+        NetworkRule partition = scenario.network.partition(List.of(source.getHost()));
+        source.restartWithDisk(disk -> {
+            disk.rollBack(imageBeforeWrites);
+            disk.discardProof();
+        });
+        cluster.runFor(Duration.ofSeconds(5));
+        partition.remove();
+        transfers.remove();
+        cluster.runFor(LONG_WAIT.multipliedBy(2));
+
+        assertThat(wipedNodes).noneMatch(OwnershipScenario::isVoting);
     }
 
     @Test

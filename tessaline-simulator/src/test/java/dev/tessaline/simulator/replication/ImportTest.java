@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order and the reservations of IMPORTRECORD. */
 class ImportTest extends CoordinatorFixture {
@@ -69,6 +70,20 @@ class ImportTest extends CoordinatorFixture {
             cluster.awaitResult(first.setNewer(KEY, START_MILLIS - 9000, "deleted"));
             cluster.awaitResult(first.delete(KEY));
         }
+
+        assertImportSucceedsOverSlowLinks(outdatedByPurge);
+    }
+
+    @Test
+    @ExpectedToFail("the round trips of the reservation on such a key share one timeout")
+    void aReportIsImportedWithAOneWayDelayOf150MillisAfterAFutureReport() {
+        cluster.awaitResult(first.setNewer(KEY, START_MILLIS + 240_000, "deleted"));
+        cluster.awaitResult(first.delete(KEY));
+
+        assertImportSucceedsOverSlowLinks(false);
+    }
+
+    private void assertImportSucceedsOverSlowLinks(boolean outdatedByPurge) {
         Duration delay = Duration.ofMillis(150);
         network.setConditions(NetworkConditions.RELIABLE.withDelay(delay, delay));
 
