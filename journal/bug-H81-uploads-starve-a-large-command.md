@@ -9,3 +9,5 @@
 **Fix.** Only an upload below that rate stops counting as an overtaker. Beside such slow uploads the waiter gets `OVERLOADED` after 5 s, as in 0.5.0.
 
 **Test.** On real processes, the `MSET` is now served after 2.9 s, and the cases of H74 and H75 still pass. There is no regression test in the repository.
+
+**What remains,** by a reviewer's reading. One slow check ends an upload's count as an overtaker, and its later fast checks still postpone the waiter's refusal. So bursty uploads may bring the wait back.
