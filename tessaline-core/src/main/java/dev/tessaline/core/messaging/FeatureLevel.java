@@ -20,10 +20,12 @@ public enum FeatureLevel implements Encodable {
     /** The formats of release 0.5.0. */
     LEVEL_3(3),
     /** The formats of release 0.6.0. */
-    LEVEL_4(4);
+    LEVEL_4(4),
+    /** The formats of release 0.7.0, in which a record may have a header extension and a promise. */
+    LEVEL_5(5);
 
     /** The highest level that this release supports. */
-    public static final FeatureLevel LATEST = LEVEL_4;
+    public static final FeatureLevel LATEST = LEVEL_5;
 
     /** The lowest level at which a process of this release is a member. */
     public static final FeatureLevel OLDEST_SERVED = LEVEL_2;

@@ -25,8 +25,13 @@ public final class DataDirectory implements Closeable {
      * The files of each format are valid in the later ones. The release of format 1 would repeat range erasures over ingested
      * tables. Each later format has the index of its {@link FeatureLevel}.
      */
-    private static final List<String> FORMATS =
-            List.of("tessaline-data 1", "tessaline-data 2", "tessaline-data 3", "tessaline-data 4", "tessaline-data 5");
+    private static final List<String> FORMATS = List.of(
+            "tessaline-data 1",
+            "tessaline-data 2",
+            "tessaline-data 3",
+            "tessaline-data 4",
+            "tessaline-data 5",
+            "tessaline-data 6");
 
     private static final String LOCK_NAME = "LOCK";
     private static final String DAMAGED_NAME = "damaged";
