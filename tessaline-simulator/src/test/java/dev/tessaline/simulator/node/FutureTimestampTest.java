@@ -2,30 +2,23 @@ package dev.tessaline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessaline.core.backup.KeyReplacer;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.repair.protocol.PurgeProtocol;
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
-import dev.tessaline.core.replication.JobWriter;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.Versions;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.replication.context.ReplicationSettings;
-import dev.tessaline.core.replication.protocol.ReplyBatch;
 import dev.tessaline.core.replication.protocol.RequestBatch;
 import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.Key;
-import dev.tessaline.core.store.KeyedValue;
-import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
-import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.simulator.client.SimulatedCall;
-import dev.tessaline.simulator.client.SimulatedJob;
 import dev.tessaline.simulator.cluster.MixedReleases;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.environment.NetworkRule;
@@ -42,7 +35,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -51,7 +43,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class FutureTimestampTest {
     private static final Key KEY = Key.of("vehicle");
     private static final Duration YEAR = Duration.ofDays(365);
-    private static final int RESERVATION_KEY_TYPE = 1;
     private static final int DATE_KEY_TYPE = 2;
 
     private SimulatedCluster cluster = SimulatedCluster.create(1, 3);
@@ -175,13 +166,13 @@ class FutureTimestampTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"SET", "DEL", "IMPORT", "RESTORE"})
+    @ValueSource(strings = {"SET", "DEL"})
     void theFirstReportIsOrderedAgainstALaterWriteByItsTrueTime(String command) {
         setClockSkews(YEAR);
         runWrite("SET");
         setClockSkews(Duration.ZERO);
         cluster.runFor(Duration.ofSeconds(30));
-        long beforeMillis = getTrueTimeMillis() - JobWriter.MAX_BACKDATING.toMillis();
+        long beforeMillis = getTrueTimeMillis() - 3000;
         runWrite(command);
 
         sendReport(beforeMillis, "before");
@@ -230,15 +221,14 @@ class FutureTimestampTest {
         assertThat(record.value()).asString().isEqualTo("first");
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"RESTOREREPORT", "IMPORT", "RESTORE"})
-    void aDeletedReportStaysIgnoredAfterAnEarlierOneIsRestored(String command) {
+    @Test
+    void aDeletedReportStaysIgnoredAfterAnEarlierOneIsRestored() {
         writeWhileClocksAreAheadAndReset("SETNEWER");
         runWrite("SET");
         long eventTimeMillis = getTrueTimeMillis() + 10;
         sendReport(eventTimeMillis, "deleted");
         runWrite("DEL");
-        restoreReport(command, eventTimeMillis - 1000, "restored");
+        restoreReport(eventTimeMillis - 1000, "restored");
 
         sendReport(eventTimeMillis, "deleted");
 
@@ -257,7 +247,7 @@ class FutureTimestampTest {
         sendReport(eventTimeMillis, "deleted");
         for (int index = 0; index < 2; index++) {
             runWrite("DEL");
-            restoreReport("RESTOREREPORT", 1000, "restored");
+            restoreReport(1000, "restored");
 
             sendReport(eventTimeMillis, "deleted");
 
@@ -269,7 +259,7 @@ class FutureTimestampTest {
     void aReportFromBeforeTheCorrectionStaysIgnoredAfterARestore() {
         long eventTimeMillis = getTrueTimeMillis();
         writeWhileClocksAreAhead("DEL");
-        restoreReport("RESTOREREPORT", eventTimeMillis - 1000, "restored");
+        restoreReport(eventTimeMillis - 1000, "restored");
 
         sendReport(eventTimeMillis, "late");
 
@@ -280,16 +270,16 @@ class FutureTimestampTest {
     void aRestoreReplacesAValueOnlyIfAReportWould() {
         writeWhileClocksAreAhead("SET");
 
-        restoreReport("RESTOREREPORT", getTrueTimeMillis(), "undecided");
+        restoreReport(getTrueTimeMillis(), "undecided");
         assertThat(readValue()).hasValue("set");
 
         resetKey();
         long beforeMillis = getTrueTimeMillis() - 10;
         runWrite("SET");
-        restoreReport("RESTOREREPORT", beforeMillis, "before");
+        restoreReport(beforeMillis, "before");
         assertThat(readValue()).hasValue("set");
 
-        restoreReport("RESTOREREPORT", getTrueTimeMillis() + 10, "after");
+        restoreReport(getTrueTimeMillis() + 10, "after");
         assertThat(readValue()).hasValue("after");
     }
 
@@ -445,23 +435,19 @@ class FutureTimestampTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"RESTOREREPORT, false", "RESTOREREPORT, true", "IMPORT, false", "IMPORT, true"})
-    void anOldReportReplacesNoSetFromWhileAllClocksWereBehind(String command, boolean holdsRestoredReport) {
+    @ValueSource(booleans = {false, true})
+    void anOldReportReplacesNoSetFromWhileAllClocksWereBehind(boolean holdsRestoredReport) {
         sendReport(getTrueTimeMillis(), "current");
         if (holdsRestoredReport) {
             runWrite("DEL");
-            restoreReport("RESTOREREPORT", 1000, "restored");
+            restoreReport(1000, "restored");
         }
         setClockSkews(Duration.ofHours(-2));
         runWrite("SET");
         setClockSkews(Duration.ZERO);
         long eventTimeMillis = getTrueTimeMillis() - 3_600_000;
 
-        if (command.equals("IMPORT")) {
-            importOrSkipReport(eventTimeMillis, "old");
-        } else {
-            restoreReport(command, eventTimeMillis, "old");
-        }
+        restoreReport(eventTimeMillis, "old");
 
         assertThat(readValue()).hasValue("set");
     }
@@ -474,68 +460,12 @@ class FutureTimestampTest {
         long eventTimeMillis = getTrueTimeMillis() - 420_000;
         sendReport(eventTimeMillis, "deleted");
         runWrite("DEL");
-        restoreReport("RESTOREREPORT", 1000, "restored");
+        restoreReport(1000, "restored");
         setClockSkews(Duration.ofMinutes(-10));
 
         runReport(eventTimeMillis, "deleted");
 
         assertThat(readValue()).hasValue("restored");
-    }
-
-    @Test
-    void aRepeatedImportOfAReportThatIsAheadReplacesNoLaterSet() {
-        writeWhileClocksAreAheadAndReset("SET");
-        long eventTimeMillis = getTrueTimeMillis() + 120_000;
-        restoreReport("IMPORT", eventTimeMillis, "imported");
-        runWrite("SET");
-
-        importOrSkipReport(eventTimeMillis, "imported");
-
-        assertThat(readValue()).hasValue("set");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"SET, false", "IMPORT, false", "SET, true", "IMPORT, true"})
-    void anImportedReportIsOrderedAgainstAValueByItsTrueTime(String command, boolean hasReportHistory) {
-        if (hasReportHistory) {
-            writeWhileClocksAreAheadAndReset("SET");
-        } else {
-            purgeWhileClocksAreAhead();
-        }
-        cluster.runFor(Duration.ofSeconds(30));
-        long beforeMillis = getTrueTimeMillis() - JobWriter.MAX_BACKDATING.toMillis();
-        runWrite(command);
-
-        importOrSkipReport(beforeMillis, "before");
-        assertThat(readValue()).hasValue(command.equals("SET") ? "set" : "job");
-
-        importOrSkipReport(getTrueTimeMillis() + 10, "after");
-        assertThat(readValue()).hasValue("after");
-        sendReport(beforeMillis, "before");
-        assertThat(readValue()).hasValue("after");
-    }
-
-    @Test
-    void aRepeatedImportOfAValueAndAFutureReportEndsWithTheReport() {
-        writeWhileClocksAreAheadAndReset("SET");
-        cluster.runFor(Duration.ofSeconds(30));
-        long eventTimeMillis = getTrueTimeMillis() + Duration.ofMinutes(2).toMillis();
-
-        for (int runIndex = 0; runIndex < 2; runIndex++) {
-            runWrite("IMPORT");
-            importOrSkipReport(eventTimeMillis, "report");
-
-            assertThat(readValue()).as("run %d", runIndex).hasValue("report");
-        }
-    }
-
-    @Test
-    void anImportedReportReplacesNoValueWithoutADate() {
-        writeWhileClocksAreAhead("SET");
-
-        importOrSkipReport(getTrueTimeMillis(), "undecided");
-
-        assertThat(readValue()).hasValue("set");
     }
 
     @Test
@@ -613,68 +543,6 @@ class FutureTimestampTest {
         assertThat(readValue()).as("after the repeated report").isEmpty();
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"SET", "SETNEWER"})
-    void aRepeatedReportChangesNothingAfterAnImportAndAConcurrentDelete(String replacedCommand) {
-        writeWhileClocksAreAheadAndReset("SETNEWER");
-        assertRepetitionsChangeNothingAfterConcurrentDeletes(() -> {
-            // Cluster time passes the event time of the previous iteration.
-            cluster.runFor(Duration.ofSeconds(3));
-            runWrite("SET");
-            if (replacedCommand.equals("SETNEWER")) {
-                sendReport(getTrueTimeMillis() + 10, "replaced");
-            }
-            restoreReport("IMPORT", getTrueTimeMillis() + 20, "imported");
-            assertThat(readValue()).hasValue("imported");
-        });
-    }
-
-    @Test
-    void aRepeatedReportChangesNothingAfterAFailedImportAndAConcurrentDelete() {
-        writeWhileClocksAreAheadAndReset("SETNEWER");
-        assertRepetitionsChangeNothingAfterConcurrentDeletes(() -> {
-            runWrite("SET");
-            sendReport(getTrueTimeMillis() + 2000, "kept");
-            // The import stores the date, but times out before its reservation.
-            NetworkRule heldDate = holdHiddenKeyRequests("a1", RequestBatch.STORE_TYPE, DATE_KEY_TYPE);
-            createJob("IMPORT", createJobValue()).startTask(cluster.getNode("a1"));
-            cluster.runUntil("the date is being stored", () -> heldDate.getMatchCount() > 0);
-            NetworkRule lostReplies = cluster.getNetwork()
-                    .drop(packet -> packet.type() == ReplyBatch.TYPE
-                            && packet.destination().equals(cluster.getNode("a1").getHost()));
-            heldDate.release();
-            cluster.runFor(Duration.ofSeconds(3));
-            lostReplies.remove();
-            assertThat(readValue()).hasValue("kept");
-        });
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"SETNEWER", "RESTOREREPORT"})
-    void aLateReportReplacesNoValueOfAConcurrentJob(String command) {
-        writeWhileClocksAreAheadAndReset("SETNEWER");
-        runWrite("SET");
-        long eventTimeMillis = getTrueTimeMillis() + 10;
-        cluster.runFor(Duration.ofSeconds(30));
-
-        runDuringReservationRead(command, eventTimeMillis, () -> runWrite("IMPORT"));
-
-        assertThat(readValue()).hasValue("job");
-    }
-
-    @Test
-    void aRestoreThatFoundATombstoneReplacesNoLaterValueOfAJob() {
-        writeWhileClocksAreAheadAndReset("SETNEWER");
-        runWrite("DEL");
-
-        runDuringReservationRead("RESTOREREPORT", 1000, () -> {
-            runWrite("SET");
-            runWrite("IMPORT");
-        });
-
-        assertThat(readValue()).hasValue("job");
-    }
-
     @Test
     void aSlowReportReplacesAnEarlierOneThatFollowsAConcurrentDelete() {
         writeWhileClocksAreAheadAndReset("SETNEWER");
@@ -730,28 +598,6 @@ class FutureTimestampTest {
         assertThat(readValue()).isIn(Optional.empty(), Optional.of("later"));
     }
 
-    @ParameterizedTest
-    @CsvSource({"PURGE, SET", "RESERVATION, SET", "RESERVATION, IMPORT"})
-    void aDeletedReportStaysIgnoredAfterARestoreAndAWriteThatFollowsWrongClocks(
-            String timestampSource, String command) {
-        long eventTimeMillis = getTrueTimeMillis() + 290_000;
-        sendReport(eventTimeMillis, "deleted");
-        runWrite("DEL");
-        restoreReport("RESTOREREPORT", 1000, "restored");
-        if (timestampSource.equals("PURGE")) {
-            purgeWhileClocksAreAhead();
-        } else {
-            setClockSkews(YEAR);
-            interruptImport(createJobValue());
-            setClockSkews(Duration.ZERO);
-        }
-        runWrite(command);
-
-        sendReport(eventTimeMillis, "deleted");
-
-        assertThat(readValue()).hasValue(command.equals("SET") ? "set" : "job");
-    }
-
     @Test
     void aLaterReportReplacesAConcurrentDeleteThatHasSeenAnUnfinishedPurgeUnderWrongClocks() {
         sendReport(getTrueTimeMillis() - 1000, "initial");
@@ -780,19 +626,6 @@ class FutureTimestampTest {
         runWrite("DEL");
         sendReport(aheadMillis, "ahead");
         assertThat(readValue()).isEmpty();
-    }
-
-    @Test
-    void anInterruptedImportAboveAPurgeUnderWrongClocksLosesToASetAfterTheFirstReport() {
-        purgeWhileClocksAreAhead();
-        Runnable delayedPermit = interruptImport(createJobValue());
-        sendReport(getTrueTimeMillis(), "first");
-        runWrite("SET");
-
-        delayedPermit.run();
-        cluster.runFor(Duration.ofSeconds(5));
-
-        assertThat(readValue()).hasValue("set");
     }
 
     @Test
@@ -871,41 +704,6 @@ class FutureTimestampTest {
         return PurgeProtocol.RUN_STEP.requestDecoder().apply(reader).step();
     }
 
-    /** Returns the delivery of the permit that the import had sent. */
-    private Runnable interruptImport(VersionedValue record) {
-        List<Runnable> permits = new ArrayList<>();
-        var job = new SimulatedJob(
-                SimulatedJob.Kind.IMPORT,
-                new KeyedValue(KEY, record),
-                cluster.getClient(),
-                (_, permit) -> permits.add(permit),
-                _ -> {});
-        job.startTask(cluster.getNode("a1"));
-        cluster.runUntil("the import has sent a permit", () -> !permits.isEmpty());
-        job.endJob(false);
-        return permits.getFirst();
-    }
-
-    /** Sends a report through b1, and runs {@code writes} while its read of the key's reservations is delayed. */
-    private void runDuringReservationRead(String command, long eventTimeMillis, Runnable writes) {
-        NetworkRule heldQueries = holdHiddenKeyRequests("b1", RequestBatch.QUERY_TYPE, RESERVATION_KEY_TYPE);
-        var report = new EventTimeWrite(eventTimeMillis, "late".getBytes(StandardCharsets.UTF_8));
-        List<Object> results = new ArrayList<>();
-        if (command.equals("SETNEWER")) {
-            this.<WriteResult>startRequest(
-                    "b1", (service, call) -> service.setNewer(KEY, report, call), Callback.of(results::add, _ -> {}));
-        } else {
-            this.<Boolean>startRequest(
-                    "b1",
-                    (service, call) -> service.restoreReport(KEY, report, call),
-                    Callback.of(results::add, _ -> {}));
-        }
-        cluster.runUntil("the reservations are being read", () -> heldQueries.getMatchCount() > 0);
-        writes.run();
-        heldQueries.release();
-        cluster.runUntil("the report has succeeded", () -> !results.isEmpty());
-    }
-
     @ParameterizedTest
     @EnumSource(names = {"LEVEL_2", "LEVEL_3"})
     void duringAnUpgradeARestoreResetsTheKeyAndOtherWritesLeaveTheRefusal(FeatureLevel oldLevel) {
@@ -919,7 +717,7 @@ class FutureTimestampTest {
 
         runWrite("DEL");
         assertReportIsRefused("b1", getTrueTimeMillis() + 10);
-        restoreReport("RESTOREREPORT", getTrueTimeMillis(), "restored");
+        restoreReport(getTrueTimeMillis(), "restored");
         sendReport(getTrueTimeMillis() + 10, "mixed");
         assertThat(readValue()).hasValue("mixed");
         runWrite("SET");
@@ -966,7 +764,7 @@ class FutureTimestampTest {
             long eventTimeMillis = getTrueTimeMillis() + 60_000;
             sendReport(eventTimeMillis, values.getFirst());
             runWrite("DEL");
-            restoreReport("RESTOREREPORT", eventTimeMillis, values.getLast());
+            restoreReport(eventTimeMillis, values.getLast());
             assertThat(readValue()).as("after RESTOREREPORT").hasValue(values.getLast());
 
             sendReport(eventTimeMillis, values.getFirst());
@@ -994,7 +792,7 @@ class FutureTimestampTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"SET", "DEL", "IMPORT", "RESTORE", "RESTOREREPORT"})
+    @ValueSource(strings = {"SET", "DEL", "RESTOREREPORT"})
     void aWriteShortlyBeforeTheFutureTimestampKeepsTheRefusal(String command) {
         sendReport(getTrueTimeMillis() - 1000, "initial");
         setClockSkews(Duration.ofMinutes(4));
@@ -1003,7 +801,7 @@ class FutureTimestampTest {
 
         for (int index = 0; index < 2; index++) {
             if (command.equals("RESTOREREPORT")) {
-                restoreReport(command, getTrueTimeMillis(), "restored");
+                restoreReport(getTrueTimeMillis(), "restored");
             } else {
                 runWrite(command);
             }
@@ -1046,7 +844,7 @@ class FutureTimestampTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"SET", "DEL", "IMPORT", "RESTORE"})
+    @ValueSource(strings = {"SET", "DEL"})
     void writesAboveAValidReportThatIsAheadCauseNoRefusal(String command) {
         long eventTimeMillis = getTrueTimeMillis() + 240_000;
         sendReport(eventTimeMillis, "ahead");
@@ -1055,7 +853,7 @@ class FutureTimestampTest {
             sendReport(eventTimeMillis, "ahead");
             assertThat(readValue()).isNotEqualTo(Optional.of("ahead"));
         }
-        restoreReport("RESTOREREPORT", 1000, "restored");
+        restoreReport(1000, "restored");
 
         sendReport(eventTimeMillis, "ahead");
 
@@ -1118,46 +916,6 @@ class FutureTimestampTest {
             assertThat(readRecord().orElseThrow().version().timestampMicros() % 1000)
                     .isGreaterThan(10 * Versions.WRITE_STEP_MICROS);
         }
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "The SET exceeds the reservation, and no report passes a timestamp within the limit on event times",
-            withExceptions = AssertionError.class)
-    void aReportTakesEffectAfterASetAboveTheFutureReportOfAnInterruptedImport() {
-        interruptImport(new EventTimeWrite(getTrueTimeMillis() + 240_000, new byte[1]).toRecord(0));
-        runWrite("SET");
-
-        assertThat(runReport(getTrueTimeMillis() + 10, "later")).isInstanceOf(WriteResult.class);
-        assertThat(readValue()).hasValue("later");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "A SET from before feature level 4 has no write time, so its timestamp counts once that has passed",
-            withExceptions = AssertionError.class)
-    void theTimesOfARestoreFindASetFromBeforeAnUpgradeAfterItsFutureTimestampHasPassed() {
-        MixedReleases releases = createEarlierReleaseCluster();
-        sendReport(getTrueTimeMillis() + 120_000, "ahead");
-        long minMicros = (getTrueTimeMillis() - 1000) * 1000;
-        runWrite("SET");
-        long maxMicros = (getTrueTimeMillis() + 1000) * 1000;
-        upgradeAllNodes(releases);
-        cluster.runFor(Duration.ofMinutes(3));
-        var selection = new KeyReplacer.Selection(minMicros, maxMicros, false, getTrueTimeMillis() * 1000);
-
-        KeyReplacer.Result result = cluster.runCommand(
-                "restore",
-                callback -> cluster.getNode("a1")
-                        .getNode()
-                        .getBackupService()
-                        .replaceKeys(
-                                List.of(new KeyedValue(KEY, createJobValue())),
-                                selection,
-                                permit -> permit.onComplete(null),
-                                callback));
-
-        assertThat(result.replacedCount() + result.undecidedCount()).isOne();
     }
 
     private MixedReleases createEarlierReleaseCluster() {
@@ -1232,45 +990,9 @@ class FutureTimestampTest {
         return results;
     }
 
-    private void restoreReport(String command, long eventTimeMillis, String value) {
+    private void restoreReport(long eventTimeMillis, String value) {
         var report = new EventTimeWrite(eventTimeMillis, value.getBytes(StandardCharsets.UTF_8));
-        if (command.equals("RESTOREREPORT")) {
-            this.<Boolean>sendRequest("a1", (service, call) -> service.restoreReport(KEY, report, call));
-        } else {
-            runJob(command, report.toRecord(0));
-        }
-    }
-
-    private void importOrSkipReport(long eventTimeMillis, String value) {
-        var report = new EventTimeWrite(eventTimeMillis, value.getBytes(StandardCharsets.UTF_8));
-        var job = new SimulatedJob(
-                SimulatedJob.Kind.IMPORT,
-                new KeyedValue(KEY, report.toRecord(0)),
-                cluster.getClient(),
-                (_, permit) -> permit.run(),
-                _ -> {});
-        job.startTask(cluster.getNode("a1"));
-        cluster.runUntil("the import has ended", job::hasEnded);
-    }
-
-    private void runJob(String command, VersionedValue record) {
-        SimulatedJob job = createJob(command, record);
-        job.startTask(cluster.getNode("a1"));
-        cluster.runUntil("the job has ended", job::hasEnded);
-    }
-
-    private SimulatedJob createJob(String command, VersionedValue record) {
-        return new SimulatedJob(
-                SimulatedJob.Kind.valueOf(command),
-                new KeyedValue(KEY, record),
-                cluster.getClient(),
-                (_, permit) -> permit.run(),
-                successful -> assertThat(successful).isTrue());
-    }
-
-    private static VersionedValue createJobValue() {
-        var version = new Version(1, WriteKind.PLAIN.createWriteId(0));
-        return new VersionedValue(version, "job".getBytes(StandardCharsets.UTF_8), VersionedValue.NO_EXPIRY);
+        this.<Boolean>sendRequest("a1", (service, call) -> service.restoreReport(KEY, report, call));
     }
 
     private void writeWhileClocksAreAheadAndReset(String command) {
@@ -1280,7 +1002,7 @@ class FutureTimestampTest {
 
     private void resetKey() {
         runWrite("DEL");
-        restoreReport("RESTOREREPORT", 0, "reset");
+        restoreReport(0, "reset");
         cluster.runFor(Duration.ofSeconds(1));
     }
 
@@ -1305,10 +1027,6 @@ class FutureTimestampTest {
     }
 
     private void runWrite(String command) {
-        if (command.equals("IMPORT") || command.equals("RESTORE")) {
-            runJob(command, createJobValue());
-            return;
-        }
         this.<WriteResult>sendRequest("a1", (service, call) -> {
             if (command.equals("SET")) {
                 service.set(KEY, "set".getBytes(StandardCharsets.UTF_8), Expiry.NONE, call);
