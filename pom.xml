@@ -5,7 +5,7 @@
 
   <groupId>dev.tessaline</groupId>
   <artifactId>tessaline</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <description>A linearizable key-value store that runs as a ring of equal peers.</description>
 

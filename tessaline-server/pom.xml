@@ -6,7 +6,7 @@
   <parent>
     <groupId>dev.tessaline</groupId>
     <artifactId>tessaline</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>tessaline-server</artifactId>
   <description>The node process and the command line.</description>
