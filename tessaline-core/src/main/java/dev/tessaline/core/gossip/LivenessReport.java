@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param incarnation raised by the process to refute all accusations against it
  * @param stopped whether the process has announced its own stop
  * @param accusations the nodes that the process finds silent
- * @param slotReport null before feature level 3; its presence is encoded as a flag beside {@code stopped}
+ * @param slotReport null until the process has published one; its presence is encoded as a flag beside {@code stopped}
  */
 public record LivenessReport(
         int incarnation,

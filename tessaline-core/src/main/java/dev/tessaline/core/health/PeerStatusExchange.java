@@ -33,10 +33,6 @@ import java.util.function.Predicate;
 public final class PeerStatusExchange {
     static final RpcMethod<Empty, Reply> GET_STATUS = new RpcMethod<>(40, Lane.CONTROL, Empty::decode, Reply::decode);
 
-    /** Only release 0.4.0 sends this. */
-    private static final RpcMethod<Empty, Empty> PING =
-            new RpcMethod<>(161, Lane.CONTROL, Empty::decode, Empty::decode);
-
     private static final Duration INTERVAL = Duration.ofSeconds(2);
     private static final int MAX_DOWN_PEERS_PER_RACK = 3;
 
@@ -70,7 +66,6 @@ public final class PeerStatusExchange {
         this.localProcess = localProcess;
         this.view = view;
         rpc.register(GET_STATUS, (_, _, reply) -> reply.accept(new Reply(isVoting.getAsBoolean())));
-        rpc.register(PING, (_, _, reply) -> reply.accept(Empty.INSTANCE));
         view.addListener(() -> {
             viewChanged = true;
             statuses.values().removeIf(status -> !isCurrent(status.member));

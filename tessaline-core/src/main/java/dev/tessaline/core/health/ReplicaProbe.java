@@ -1,8 +1,6 @@
 package dev.tessaline.core.health;
 
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Lane;
-import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.Padded;
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.messaging.RpcMethod;
@@ -29,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * whether some peers answer over TCP, each within the request timeout. A heartbeat shows neither. Confined to the control loop.
  */
 public final class ReplicaProbe {
-    /** Only a release that supports feature level 4 answers this. */
     public static final RpcMethod<Request, Result> PROBE =
             new RpcMethod<>(164, Lane.DATAGRAM, Request::decode, Result::decode);
 
@@ -41,7 +38,6 @@ public final class ReplicaProbe {
 
     private final EventLoop loop;
     private final Rpc rpc;
-    private final LocalProcess localProcess;
     private final ClusterView view;
     private final Duration timeout;
     private final Consumer<Completion> probeWriter;
@@ -76,16 +72,9 @@ public final class ReplicaProbe {
     }
 
     /** {@code probeWriter} syncs a write that changes no record, and completes on the control loop. */
-    public ReplicaProbe(
-            EventLoop loop,
-            Rpc rpc,
-            LocalProcess localProcess,
-            ClusterView view,
-            Duration timeout,
-            Consumer<Completion> probeWriter) {
+    public ReplicaProbe(EventLoop loop, Rpc rpc, ClusterView view, Duration timeout, Consumer<Completion> probeWriter) {
         this.loop = loop;
         this.rpc = rpc;
-        this.localProcess = localProcess;
         this.view = view;
         this.timeout = timeout;
         this.probeWriter = probeWriter;
@@ -140,7 +129,7 @@ public final class ReplicaProbe {
             for (NodeId id : request.peers) {
                 Member peer = view.getMember(id);
                 if (peer != null) {
-                    boolean padded = localProcess.isActive(FeatureLevel.LEVEL_4) && !paddedRacks.get(peer.rack());
+                    boolean padded = !paddedRacks.get(peer.rack());
                     paddedRacks.set(peer.rack());
                     if (padded) {
                         pingPeer(peer, PADDED_PING, new Padded<>(Empty.INSTANCE));

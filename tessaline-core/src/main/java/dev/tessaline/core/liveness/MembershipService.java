@@ -263,7 +263,7 @@ public final class MembershipService implements ClusterView, MembershipControl {
         return slotReports.findReport(id);
     }
 
-    /** Publishes {@code report} for the local process. Requires feature level 3. */
+    /** Publishes {@code report} for the local process. */
     public void publishSlotReport(SlotReport report) {
         getProtocols().gossiper().publishSlotReport(report);
     }

@@ -13,7 +13,7 @@ import dev.tessaline.core.wire.WireWriter;
  * time, and writes a format only once {@link LocalProcess#isActive} holds for its level.
  */
 public enum FeatureLevel implements Encodable {
-    /** The formats of release 0.3.0. This release opens them and looks for a cluster in them, but never serves at this level. */
+    /** The formats of release 0.3.0, in which a blank process also looks for a cluster. */
     LEVEL_1(1),
     /** The formats of release 0.4.0. */
     LEVEL_2(2),
@@ -27,12 +27,12 @@ public enum FeatureLevel implements Encodable {
     /** The highest level that this release supports. */
     public static final FeatureLevel LATEST = LEVEL_5;
 
-    /** The lowest level at which a process of this release is a member. */
-    public static final FeatureLevel OLDEST_SERVED = LEVEL_2;
+    /** The lowest level at which a process of this release is a member. It opens directories of lower levels too. */
+    public static final FeatureLevel OLDEST_SERVED = LEVEL_4;
 
     /** What an operator does with a cluster below {@link #OLDEST_SERVED}. */
     public static final String OLD_CLUSTER_REMEDY =
-            "upgrade every member to 0.4.0 first, or stop all nodes and then start them with this release";
+            "upgrade every member to 0.6.0 first, or stop all nodes and then start them with this release";
 
     private final int number;
 

@@ -1,6 +1,7 @@
 package dev.tessaline.core.messaging;
 
 import dev.tessaline.core.ring.NodeId;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 
 /** The identity of this process. The control loop writes it; any thread reads it. */
@@ -10,6 +11,7 @@ public final class LocalProcess {
     private final FeatureLevel supportedLevel;
     private volatile ProcessStamp identity;
     private volatile FeatureLevel featureLevel;
+    private volatile OptionalLong level5StartMicros = OptionalLong.empty();
 
     public LocalProcess(long processId, LongSupplier durablePosition) {
         this(processId, durablePosition, FeatureLevel.LATEST);
@@ -58,6 +60,19 @@ public final class LocalProcess {
     /** Returns whether this process may write the formats of {@code level}, because every member reads them. */
     public boolean isActive(FeatureLevel level) {
         return featureLevel.isAtLeast(level);
+    }
+
+    /**
+     * Returns a cluster time from which no node has written by the rules of level 4, or 0 for a cluster that was created
+     * at level 5. It is empty until this node has learned it, which needs one member that knows it, or all members at
+     * level 5. Nodes may return slightly different times.
+     */
+    public OptionalLong getLevel5StartMicros() {
+        return level5StartMicros;
+    }
+
+    public void setLevel5StartMicros(long timeMicros) {
+        level5StartMicros = OptionalLong.of(timeMicros);
     }
 
     /** Returns the stamp for a message that is sent now. */

@@ -12,7 +12,7 @@ public final class MessageDispatcher {
     private static final int LAST_DISCOVERY_TYPE = 3;
 
     /** Reserves a founder, which has no cluster yet. */
-    private static final int RESERVE_TYPE = 12;
+    private static final int RESERVE_TYPE = 14;
 
     private static final int RESERVE_FOR_LEVEL_4_TYPE = 13;
 

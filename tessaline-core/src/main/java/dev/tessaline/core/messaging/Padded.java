@@ -7,7 +7,7 @@ import java.util.function.Function;
 
 /**
  * A message body preceded by more zeros than fit in a jumbo frame. It crosses only a path that also carries large values, whereas a
- * short message also crosses one whose MTU is too small. Only a release that supports feature level 4 reads it.
+ * short message also crosses one whose MTU is too small.
  */
 public record Padded<T extends Encodable>(T body) implements Encodable {
     private static final int PADDING_BYTES = 16 << 10;

@@ -21,11 +21,11 @@ final class ReadinessMessages {
     static final RpcMethod<Empty, Empty> CONNECTION_PING =
             new RpcMethod<>(39, Lane.CONTROL, Empty::decode, Empty::decode);
 
-    /** Asks for the receiver's last sample, over a connection as requests travel. A call of feature level 3. */
+    /** Asks for the receiver's last sample, over a connection as requests travel. */
     static final RpcMethod<Empty, LoadSample> GET_LOAD =
             new RpcMethod<>(41, Lane.CONTROL, Empty::decode, LoadSample::decode);
 
-    /** Like {@link #GET_LOAD}, for a node whose requests fail. A call of feature level 4. */
+    /** Like {@link #GET_LOAD}, for a node whose requests fail. */
     static final RpcMethod<Padded<Empty>, Padded<LoadSample>> GET_PADDED_LOAD = new RpcMethod<>(
             44, Lane.CONTROL, Padded.createDecoder(Empty::decode), Padded.createDecoder(LoadSample::decode));
 

@@ -1,7 +1,6 @@
 package dev.tessaline.core.readiness;
 
 import dev.tessaline.core.liveness.MembershipService;
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.MemberPoll;
 import dev.tessaline.core.messaging.Padded;
@@ -101,7 +100,7 @@ public final class SlotReporter implements SlotReports {
         Member local = getLocalMember();
         // The founders of a cluster are equally cold, so none of them could relieve another.
         acceptsLoad = local.generation() == 1 && local.state() == NodeState.NORMAL;
-        controller = new ShareController(acceptsLoad || !isSupported());
+        controller = new ShareController(acceptsLoad);
         readiness.setFinalStartCondition(
                 () -> controller.hasFinishedStart(), "taking its share of the clients step by step");
         readiness.addServingCondition(() -> !controller.isFailing(), "its peers answer too slowly or not at all");
@@ -124,10 +123,10 @@ public final class SlotReporter implements SlotReports {
         scheduleSample();
     }
 
-    /** Passes to {@code onResult} whether any of a few peers had requests in its last sample. Before feature level 3 none is asked. */
+    /** Passes to {@code onResult} whether any of a few peers had requests in its last sample. */
     public void checkPeerLoad(Consumer<Boolean> onResult) {
         loadPoll.collectReplies(
-                isSupported() ? peerSelector.drawPeers(LOAD_CHECK_PEER_COUNT) : List.of(),
+                peerSelector.drawPeers(LOAD_CHECK_PEER_COUNT),
                 Empty.INSTANCE,
                 samples -> onResult.accept(samples.values().stream().anyMatch(peer -> peer.eventCount() > 0)));
     }
@@ -162,13 +161,11 @@ public final class SlotReporter implements SlotReports {
         publishReport();
         boolean active = sample.eventCount() > 0 || sample.share() < SlotReport.FULL_SHARE || !peerSelector.hasUpPeer();
         remainingPollCount = active ? POLLS_AFTER_LOAD : Math.max(0, remainingPollCount - 1);
-        Set<Member> peers = remainingPollCount > 0 && acceptsLoad && isSupported()
-                ? peerSelector.selectPeers(disconnected)
-                : Set.of();
+        Set<Member> peers = remainingPollCount > 0 && acceptsLoad ? peerSelector.selectPeers(disconnected) : Set.of();
         if (peers.isEmpty()) {
             missedPollCounts.clear();
             scheduleSample();
-        } else if ((sample.hasFailedRounds() || disconnected) && localProcess.isActive(FeatureLevel.LEVEL_4)) {
+        } else if (sample.hasFailedRounds() || disconnected) {
             paddedLoadPoll.collectResponses(
                     peers,
                     new Padded<>(Empty.INSTANCE),
@@ -230,16 +227,9 @@ public final class SlotReporter implements SlotReports {
             targetRanges = tokenMap.getTargetRanges(localProcess.getNodeId());
             missingRanges = targetRanges.subtract(localRanges.getSnapshot().findRanges(ReplicaState::voting));
         }
-        if (isSupported()) {
-            // The progress of a catch-up changes no slot, and is not worth its gossip.
-            boolean catchingUp = !acceptsLoad && getLocalMember().state() != NodeState.JOINING;
-            membership.publishSlotReport(
-                    SlotReport.of(controller.getShare(), catchingUp ? RangeSet.EMPTY : missingRanges));
-        }
-    }
-
-    private boolean isSupported() {
-        return localProcess.isActive(FeatureLevel.LEVEL_3);
+        // The progress of a catch-up changes no slot, and is not worth its gossip.
+        boolean catchingUp = !acceptsLoad && getLocalMember().state() != NodeState.JOINING;
+        membership.publishSlotReport(SlotReport.of(controller.getShare(), catchingUp ? RangeSet.EMPTY : missingRanges));
     }
 
     private Member getLocalMember() {

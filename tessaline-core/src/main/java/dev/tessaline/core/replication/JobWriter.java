@@ -84,11 +84,11 @@ public final class JobWriter {
 
     /** Takes the deadline and the read budget from {@code limits}. */
     void readKey(Key key, ClientCall<?> limits, Callback<JobRead> callback) {
-        if (!localProcess.isActive(FeatureLevel.LEVEL_4)) {
+        if (!localProcess.isActive(FeatureLevel.LEVEL_5)) {
             // The SET of an earlier release reads no reservation, and a SCAN of 0.4.0 lists them.
             callback.onFailure(new RequestException(
                     RequestException.Kind.ERR,
-                    "import and restore --match need release 0.6.0 or later on every node; finish the upgrade first"));
+                    "import and restore --match need release 0.7.0 or later on every node; finish the upgrade first"));
             return;
         }
         Consumer<Reservations> readRecord = reservations -> {

@@ -10,7 +10,7 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * What a process says about the hash slots that it can coordinate. A gossiped hint, and a format of feature level 3.
+ * What a process says about the hash slots that it can coordinate. A gossiped hint.
  *
  * @param share how much of its usual load it accepts, from 0 to {@link #FULL_SHARE}
  * @param missingBounds the runs of slots whose target it is, but on which it does not vote yet: ascending pairs of a first slot

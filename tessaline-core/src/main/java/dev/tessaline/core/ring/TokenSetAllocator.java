@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
@@ -23,15 +22,9 @@ public final class TokenSetAllocator {
 
     /** {@code defaultTokenLimit} applies only if no member of any rack has token sets. */
     public TokenSetAllocator(Collection<Member> members, int rack, int defaultTokenLimit) {
-        this(members, rack, defaultTokenLimit, Set.of());
-    }
-
-    /** @param preferredIds the members that keep their sets against any other */
-    public TokenSetAllocator(Collection<Member> members, int rack, int defaultTokenLimit, Set<NodeId> preferredIds) {
         this.rackMembers = members.stream()
                 .filter(member -> member.rack() == rack && !member.state().isDeparted())
-                .sorted(Comparator.comparing((Member member) -> !preferredIds.contains(member.id()))
-                        .thenComparing(Placement::of, Placement.PRECEDENCE))
+                .sorted(Comparator.comparing(Placement::of, Placement.PRECEDENCE))
                 .toList();
         this.tokenLimit = members.stream()
                 .mapToInt(member -> member.tokens() instanceof TokenSets sets ? sets.tokenLimit() : 0)

@@ -216,7 +216,7 @@ public final class BootClockCheck {
 
     private Optional<Reference> measureOffset(ClockSample sample) {
         ClockReading reading = sample.reading();
-        if (reading.bootTimeMicros().isEmpty() || sample.replyMicros() - sample.requestMicros() > RESOLUTION_MICROS) {
+        if (sample.replyMicros() - sample.requestMicros() > RESOLUTION_MICROS) {
             return Optional.empty();
         }
         Clock clock = environment.clock();
@@ -224,7 +224,7 @@ public final class BootClockCheck {
         return Optional.of(new Reference(
                 sample.node(),
                 sample.rack(),
-                reading.bootTimeMicros().getAsLong() + ageMicros - clock.getBootTimeMicros(),
+                reading.bootTimeMicros() + ageMicros - clock.getBootTimeMicros(),
                 reading.wallTimeMicros() + ageMicros - clock.getWallTimeMicros()));
     }
 

@@ -11,17 +11,13 @@ import java.util.OptionalLong;
 
 /**
  * A node's clocks at one instant. Layout: {@code wallTimeMicros:8 hasClusterTime:1 clusterTimeMicros:8?
- * (rememberedTimesMicros:list bootTimeMicros:8)?}.
+ * rememberedTimesMicros:list bootTimeMicros:8}.
  *
  * @param clusterTimeMicros empty if the process has never had an exact cluster time
  * @param rememberedTimesMicros the {@link RememberedTime}
- * @param bootTimeMicros empty below level 3, where the last two fields are omitted
  */
 record ClockReading(
-        long wallTimeMicros,
-        OptionalLong clusterTimeMicros,
-        List<Long> rememberedTimesMicros,
-        OptionalLong bootTimeMicros)
+        long wallTimeMicros, OptionalLong clusterTimeMicros, List<Long> rememberedTimesMicros, long bootTimeMicros)
         implements Encodable {
     static final RpcMethod<Empty, ClockReading> READ_CLOCKS =
             new RpcMethod<>(33, Lane.DATAGRAM, Empty::decode, ClockReading::decode);
@@ -30,13 +26,8 @@ record ClockReading(
         long wallTimeMicros = readTime(reader);
         OptionalLong clusterTimeMicros =
                 reader.readBoolean() ? OptionalLong.of(readTime(reader)) : OptionalLong.empty();
-        return reader.getRemainingBytes() == 0
-                ? new ClockReading(wallTimeMicros, clusterTimeMicros, List.of(), OptionalLong.empty())
-                : new ClockReading(
-                        wallTimeMicros,
-                        clusterTimeMicros,
-                        reader.readList(ClockReading::readTime),
-                        OptionalLong.of(readTime(reader)));
+        return new ClockReading(
+                wallTimeMicros, clusterTimeMicros, reader.readList(ClockReading::readTime), readTime(reader));
     }
 
     private static long readTime(WireReader reader) {
@@ -48,10 +39,8 @@ record ClockReading(
         writer.writeLong(wallTimeMicros);
         writer.writeBoolean(clusterTimeMicros.isPresent());
         clusterTimeMicros.ifPresent(writer::writeLong);
-        if (bootTimeMicros.isPresent()) {
-            writer.writeVarInt(rememberedTimesMicros.size());
-            rememberedTimesMicros.forEach(writer::writeLong);
-            writer.writeLong(bootTimeMicros.getAsLong());
-        }
+        writer.writeVarInt(rememberedTimesMicros.size());
+        rememberedTimesMicros.forEach(writer::writeLong);
+        writer.writeLong(bootTimeMicros);
     }
 }

@@ -29,10 +29,10 @@ record ClockSample(NodeId node, int rack, long requestMicros, ClockReading readi
     /** Returns whether the wall clock has gone back to before the machine's start, as the node last dated that by an exact time. */
     boolean hasResetWallClock() {
         List<Long> timesMicros = reading.rememberedTimesMicros();
-        if (timesMicros.isEmpty() || reading.bootTimeMicros().isEmpty()) {
+        if (timesMicros.isEmpty()) {
             return false;
         }
-        long bootMicros = timesMicros.getFirst() - reading.bootTimeMicros().getAsLong();
+        long bootMicros = timesMicros.getFirst() - reading.bootTimeMicros();
         return Math.max(reading.wallTimeMicros(), timesMicros.getLast())
                 < bootMicros - ClusterClock.MAX_WRITER_SKEW_MICROS;
     }

@@ -3,7 +3,6 @@ package dev.tessaline.core.time;
 import static dev.tessaline.core.time.TimeEstimate.MAX_ROUTINE_STEP_MICROS;
 
 import dev.tessaline.core.health.LocalHealth;
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.ring.ClusterView;
@@ -218,9 +217,7 @@ public final class ClusterTimeService implements ClusterClock {
                 wallTimeMicros,
                 offsetMicros.isPresent() ? OptionalLong.of(monotonicMicros + offsetMicros.getAsLong()) : offsetMicros,
                 offsetMicros.isPresent() ? List.of() : rememberedTime.getTimesMicros(),
-                localProcess.isActive(FeatureLevel.LEVEL_3)
-                        ? OptionalLong.of(clock.getBootTimeMicros())
-                        : OptionalLong.empty());
+                clock.getBootTimeMicros());
     }
 
     private long getMonotonicMicros() {
@@ -276,9 +273,7 @@ public final class ClusterTimeService implements ClusterClock {
             }
             lastRoundMicros = localSample.requestMicros();
             lastCheckMicros = estimate.bounds().isExact() ? lastRoundMicros : getMonotonicMicros();
-            if (localProcess.isActive(FeatureLevel.LEVEL_3)) {
-                saveOffsets(samples, estimate);
-            }
+            saveOffsets(samples, estimate);
             Duration delay = getTime().isExact() ? ROUND_INTERVAL : UNKNOWN_TIME_RETRY_DELAY;
             roundTimer = environment.loop().schedule(delay, ClusterTimeService.this::requestRound);
             roundPending.set(false);

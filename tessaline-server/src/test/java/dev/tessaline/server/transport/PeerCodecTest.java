@@ -65,27 +65,27 @@ class PeerCodecTest {
     @Test
     void acceptsOlderPeerOnlyUntilTheLevelRises() {
         LocalProcess process = new LocalProcess(1, () -> 0);
-        process.setFeatureLevel(FeatureLevel.LEVEL_2);
-        WireVersion.checkOverlap(process, 2, 2);
+        process.setFeatureLevel(FeatureLevel.LEVEL_4);
+        WireVersion.checkOverlap(process, 4, 4);
 
-        process.setFeatureLevel(FeatureLevel.LEVEL_3);
+        process.setFeatureLevel(FeatureLevel.LEVEL_5);
         WireVersion.checkOverlap(process, 1, 200);
-        assertThatThrownBy(() -> WireVersion.checkOverlap(process, 2, 2)).hasMessageEndingWith("upgrade the peer");
+        assertThatThrownBy(() -> WireVersion.checkOverlap(process, 4, 4)).hasMessageEndingWith("upgrade the peer");
         assertThatThrownBy(() -> WireVersion.checkOverlap(process, 200, 201))
                 .hasMessageContainingAll("peer speaks wire versions [200, 201]", "upgrade this node");
     }
 
     @Test
-    void refusesAMemberAtLevel1AndNamesTheUpgradeStep() {
+    void refusesAMemberAtLevel3AndNamesTheUpgradeStep() {
         LocalProcess process = new LocalProcess(1, () -> 0);
-        process.setFeatureLevel(FeatureLevel.LEVEL_2);
+        process.setFeatureLevel(FeatureLevel.LEVEL_4);
         LocalProcess peer = new LocalProcess(2, () -> 0);
-        WireVersion.checkDatagram(process, FeatureLevel.LEVEL_1, peer.createStamp());
+        WireVersion.checkDatagram(process, FeatureLevel.LEVEL_3, peer.createStamp());
 
         peer.setIdentity(7, new NodeId(8), 1);
-        assertThatThrownBy(() -> WireVersion.checkDatagram(process, FeatureLevel.LEVEL_1, peer.createStamp()))
-                .hasMessageContaining("upgrade every member to 0.4.0");
-        assertThatThrownBy(() -> WireVersion.checkOverlap(process, 1, 1))
-                .hasMessageContaining("upgrade every member to 0.4.0");
+        assertThatThrownBy(() -> WireVersion.checkDatagram(process, FeatureLevel.LEVEL_3, peer.createStamp()))
+                .hasMessageContaining("upgrade every member to 0.6.0");
+        assertThatThrownBy(() -> WireVersion.checkOverlap(process, 3, 3))
+                .hasMessageContaining("upgrade every member to 0.6.0");
     }
 }

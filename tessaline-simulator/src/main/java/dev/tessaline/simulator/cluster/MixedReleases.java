@@ -10,49 +10,37 @@ import dev.tessaline.simulator.environment.Packet;
 import dev.tessaline.simulator.environment.SimulatedHost;
 import dev.tessaline.simulator.node.NodeObserver;
 import dev.tessaline.simulator.node.SimulatedNode;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.BinaryOperator;
 
 /**
- * Models a cluster that runs release 0.4.0 or 0.5.0 and is being upgraded. An old process runs the present code at that
+ * Models a cluster that runs release 0.6.0 and is being upgraded. An old process runs the present code at that
  * release's feature level, and neither sends nor receives the message types that were added since.
  *
- * <p>It checks that the level does not rise above the highest one that a founder has ever supported.
+ * <p>It checks that the level does not rise before every founder has been upgraded.
  */
 public final class MixedReleases implements NodeObserver {
-    private static final Set<Integer> LEVEL_2_MESSAGE_TYPES = Set.of(
-            1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 12, 16, 17, 18, 19, 20, 21, 22, 32, 33, 37, 38, 39, 40, 48, 49, 50, 80, 81,
-            82, 83, 84, 112, 113, 114, 115, 116, 117, 118, 160, 161, 170);
+    public static final FeatureLevel OLD_LEVEL = FeatureLevel.LEVEL_4;
 
-    private static final Set<Integer> TYPES_ADDED_AT_LEVEL_3 = Set.of(41, 85, 86, 87, 125, 171);
+    private static final Set<Integer> OLD_MESSAGE_TYPES = Set.of(
+            1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 12, 13, 16, 17, 18, 19, 20, 21, 22, 32, 33, 37, 38, 39, 40, 41, 44, 48, 49,
+            50, 51, 80, 81, 82, 83, 84, 85, 86, 87, 112, 113, 114, 115, 116, 117, 118, 125, 160, 161, 164, 165, 170,
+            171, 172);
 
-    private final FeatureLevel oldLevel;
     private final List<SimulatedNode> founders;
-    private final Map<NodeId, FeatureLevel> supportedLevels = new HashMap<>();
-    private final Set<FeatureLevel> storedLevels = new HashSet<>();
+    private final Set<NodeId> upgradedIds = new HashSet<>();
     private final Set<SimulatedNode> raisedNodes = new HashSet<>();
 
-    private MixedReleases(SimulatedCluster cluster, FeatureLevel oldLevel) {
-        this.oldLevel = oldLevel;
+    private MixedReleases(SimulatedCluster cluster) {
         founders = cluster.getNodes().getActiveNodes();
     }
 
-    /** Initializes {@code cluster} with {@code founderCount} nodes of release 0.4.0. */
+    /** Initializes {@code cluster} with nodes of the old release. Nodes that are added later run the new one. */
     public static MixedReleases initializeCluster(SimulatedCluster cluster, int founderCount, TokenScheme scheme) {
-        return initializeCluster(cluster, founderCount, scheme, FeatureLevel.LEVEL_2);
-    }
-
-    /** Initializes {@code cluster} with nodes that support {@code oldLevel}. Nodes that are added later run the new release. */
-    public static MixedReleases initializeCluster(
-            SimulatedCluster cluster, int founderCount, TokenScheme scheme, FeatureLevel oldLevel) {
-        cluster.initialize(founderCount, scheme, oldLevel);
+        cluster.initialize(founderCount, scheme, OLD_LEVEL);
         cluster.awaitSettled();
-        MixedReleases releases = new MixedReleases(cluster, oldLevel);
+        MixedReleases releases = new MixedReleases(cluster);
         cluster.getNodes().addObserver(releases);
         cluster.getNetwork().addSendListener(releases::recordSender);
         cluster.getNetwork().drop(MixedReleases::isUnknownToOldRelease);
@@ -72,23 +60,17 @@ public final class MixedReleases implements NodeObserver {
         if (raisedNodes.contains(node)) {
             return false;
         }
-        installRelease(node, oldLevel);
+        installRelease(node, OLD_LEVEL);
         return true;
     }
 
     @Override
     public void onMetadataStored(SimulatedNode node, MetadataBatch batch) {
-        FeatureLevel level = batch.getFeatureLevel();
-        if (level == FeatureLevel.LATEST) {
-            raisedNodes.add(node);
-        }
-        if (level == null || !storedLevels.add(level)) {
+        if (batch.getFeatureLevel() != FeatureLevel.LATEST || !raisedNodes.add(node) || raisedNodes.size() > 1) {
             return;
         }
         for (SimulatedNode founder : founders) {
-            if (level.compareTo(supportedLevels.getOrDefault(founder.getId(), oldLevel)) > 0
-                    && node.isRunning()
-                    && !node.isKnownDeparted(founder.getId())) {
+            if (!upgradedIds.contains(founder.getId()) && node.isRunning() && !node.isKnownDeparted(founder.getId())) {
                 throw new CheckFailure(
                         Check.FEATURE_LEVEL,
                         "%s raised the feature level before member %s was upgraded".formatted(node, founder));
@@ -98,10 +80,9 @@ public final class MixedReleases implements NodeObserver {
 
     /** A member is upgraded once any of its processes, a clone's too, has spoken with the new release. */
     private void recordSender(Packet packet) {
-        supportedLevels.merge(
-                packet.stamp().nodeId(),
-                packet.source().getSupportedLevel(),
-                BinaryOperator.maxBy(Comparator.naturalOrder()));
+        if (!runsOldRelease(packet.source())) {
+            upgradedIds.add(packet.stamp().nodeId());
+        }
     }
 
     private void installRelease(SimulatedNode node, FeatureLevel level) {
@@ -122,8 +103,6 @@ public final class MixedReleases implements NodeObserver {
     }
 
     private static boolean knowsType(SimulatedHost host, int type) {
-        return !runsOldRelease(host)
-                || LEVEL_2_MESSAGE_TYPES.contains(type)
-                || (host.getSupportedLevel() == FeatureLevel.LEVEL_3 && TYPES_ADDED_AT_LEVEL_3.contains(type));
+        return !runsOldRelease(host) || OLD_MESSAGE_TYPES.contains(type);
     }
 }

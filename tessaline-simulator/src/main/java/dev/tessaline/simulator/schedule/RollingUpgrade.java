@@ -1,6 +1,5 @@
 package dev.tessaline.simulator.schedule;
 
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.simulator.cluster.MixedReleases;
 import dev.tessaline.simulator.node.SimulatedNode;
@@ -15,13 +14,12 @@ final class RollingUpgrade {
     private final double upgradeProbability;
 
     /** Initializes the cluster with the old release. Every node is upgraded by the time that faults stop. */
-    RollingUpgrade(FaultContext context, FeatureLevel oldLevel) {
+    RollingUpgrade(FaultContext context) {
         this.context = context;
         this.releases = MixedReleases.initializeCluster(
                 context.cluster,
                 context.parameters.founderCount(),
-                context.random.drawElement(List.of(TokenScheme.values())),
-                oldLevel);
+                context.random.drawElement(List.of(TokenScheme.values())));
         this.upgradeProbability = context.random.drawElement(List.of(0.1, 0.3, 0.6));
         beginFault();
     }

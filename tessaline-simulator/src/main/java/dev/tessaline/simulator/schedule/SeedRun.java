@@ -1,6 +1,5 @@
 package dev.tessaline.simulator.schedule;
 
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.simulator.check.Check;
 import dev.tessaline.simulator.check.CheckFailure;
@@ -31,12 +30,7 @@ public final class SeedRun {
     private static final double DISASTER_PROBABILITY = 0.1;
     private static final Duration UNLIMITED_DAMAGE_FINAL_DURATION = Duration.ofSeconds(15);
 
-    private static final String UPGRADE_COUNT_NAME = "rolling upgrades from ";
-
     private final long seed;
-
-    /** The level from which the run upgrades, if its seed has an upgrade. */
-    private final FeatureLevel oldLevel;
 
     private final boolean hasFutureTimestamps;
     private final FaultContext context;
@@ -45,12 +39,11 @@ public final class SeedRun {
     private long traceHash;
 
     public SeedRun(long seed) {
-        this(seed, FeatureLevel.LEVEL_2, false);
+        this(seed, false);
     }
 
-    private SeedRun(long seed, FeatureLevel oldLevel, boolean hasFutureTimestamps) {
+    private SeedRun(long seed, boolean hasFutureTimestamps) {
         this.hasFutureTimestamps = hasFutureTimestamps;
-        this.oldLevel = oldLevel;
         RandomChoices random = new RandomChoices(new SplittableRandom(~seed));
         RunParameters parameters = RunParameters.draw(random);
         this.seed = seed;
@@ -58,24 +51,17 @@ public final class SeedRun {
         this.context = new FaultContext(cluster, random, parameters);
     }
 
-    /**
-     * Passes the run of {@code seed} to {@code executor}. While the runs succeed, it repeats an upgrade from the level of the next release,
-     * and some seeds with {@link FutureTimestamps}.
-     */
+    /** Passes the run of {@code seed} to {@code executor}, and repeats some seeds with {@link FutureTimestamps}. */
     public static SeedResult runSeed(long seed, Function<SeedRun, SeedResult> executor) {
         SeedResult result = executor.apply(new SeedRun(seed));
-        if (result.failure() == null && result.counts().containsKey(UPGRADE_COUNT_NAME + FeatureLevel.LEVEL_2)) {
-            result = combineResults(result, executor.apply(new SeedRun(seed, FeatureLevel.LEVEL_3, false)));
-        }
         if (result.failure() == null && seed % SEEDS_PER_FUTURE_TIMESTAMP_RUN == 0) {
             result = combineResults(result, executor.apply(createFutureTimestampRun(seed)));
         }
         return result;
     }
 
-    /** An upgrade starts from release 0.4.0 if {@code seed} is odd, and else from 0.5.0. */
     static SeedRun createFutureTimestampRun(long seed) {
-        return new SeedRun(seed, seed % 2 == 0 ? FeatureLevel.LEVEL_3 : FeatureLevel.LEVEL_2, true);
+        return new SeedRun(seed, true);
     }
 
     private static SeedResult combineResults(SeedResult first, SeedResult second) {
@@ -111,9 +97,9 @@ public final class SeedRun {
         boolean upgrading = context.parameters.profile().isSevere() && context.random.drawBoolean(UPGRADE_PROBABILITY);
         ClockFaults clocks = new ClockFaults(context, upgrading, hasFutureTimestamps);
         if (upgrading) {
-            RollingUpgrade upgrade = new RollingUpgrade(context, oldLevel);
+            RollingUpgrade upgrade = new RollingUpgrade(context);
             onInjected = onInjected.andThen(_ -> upgrade.runStep());
-            counts.put(UPGRADE_COUNT_NAME + oldLevel, 1L);
+            counts.put("rolling upgrades", 1L);
         } else if (context.parameters.profile().isSevere()
                 && context.random.drawBoolean(CONTESTED_CREATION_PROBABILITY)) {
             new ContestedCreation(context).createCluster();

@@ -4,17 +4,13 @@ import static dev.tessaline.core.ownership.OwnershipScenario.LONG_WAIT;
 import static dev.tessaline.core.ownership.OwnershipScenario.matchTransferRequests;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.ownership.status.OwnershipEvent;
 import dev.tessaline.core.ring.RangeSet;
-import dev.tessaline.core.ring.TokenScheme;
-import dev.tessaline.simulator.cluster.MixedReleases;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.disk.SimulatedDisk;
 import dev.tessaline.simulator.environment.NetworkRule;
-import dev.tessaline.simulator.node.ClusterSettings;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -99,28 +95,6 @@ class RecoveryScenarioTest {
         cluster.runFor(LONG_WAIT);
 
         assertThat(wipedNodes).noneMatch(OwnershipScenario::isVoting);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "below level 4, a node that has kept its metadata cannot report the loss of its records",
-            withExceptions = AssertionError.class)
-    void recoveryBeforeTheEndOfAnUpgradeStopsIfItsSourceLosesOnlyItsRecords() {
-        SimulatedCluster mixed = new SimulatedCluster(1, ClusterSettings.DEFAULT);
-        MixedReleases releases = MixedReleases.initializeCluster(mixed, 3, TokenScheme.GROUPED, FeatureLevel.LEVEL_3);
-        List<SimulatedNode> upgradedNodes = List.of(mixed.getNode("a1"), mixed.getNode("b1"));
-        upgradedNodes.forEach(releases::upgradeNode);
-        mixed.awaitSettled();
-        upgradedNodes.forEach(node -> node.restartWithDisk(SimulatedDisk::wipe));
-        mixed.runFor(LONG_WAIT);
-        mixed.<RangeSet>runCommand(
-                "recover", callback -> mixed.getNode("a1").getAdmin().recoverUnavailableRanges(callback::onSuccess));
-        mixed.runFor(Duration.ofSeconds(1));
-
-        mixed.getNode("c1").restartWithDisk(SimulatedDisk::corrupt);
-        mixed.runFor(LONG_WAIT);
-
-        assertThat(upgradedNodes).noneMatch(OwnershipScenario::isVoting);
     }
 
     @Test

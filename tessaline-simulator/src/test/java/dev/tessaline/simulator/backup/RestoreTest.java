@@ -10,7 +10,6 @@ import dev.tessaline.core.backup.RangeRestore;
 import dev.tessaline.core.backup.RestoreRun;
 import dev.tessaline.core.health.Problem;
 import dev.tessaline.core.health.ProblemKind;
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.node.status.ProblemFinder;
 import dev.tessaline.core.repair.protocol.RestoreStart;
 import dev.tessaline.core.replication.ClientCall;
@@ -51,7 +50,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class RestoreTest {
@@ -443,12 +441,10 @@ class RestoreTest {
         assertThat(steps).containsExactly("begin", "abandon", "refused", "refused");
     }
 
-    @ParameterizedTest
-    @EnumSource(names = {"LEVEL_2", "LEVEL_3"})
-    void anImportIsRefusedDuringAnUpgrade(FeatureLevel oldLevel) {
+    @Test
+    void anImportIsRefusedDuringAnUpgrade() {
         cluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
-        MixedReleases.initializeCluster(cluster, 3, TokenScheme.GROUPED, oldLevel)
-                .upgradeNode(cluster.getNode("a1"));
+        MixedReleases.initializeCluster(cluster, 3, TokenScheme.GROUPED).upgradeNode(cluster.getNode("a1"));
         cluster.awaitSettled();
         List<Exception> failures = new ArrayList<>();
         var record = new ImportedRecord(new byte[1], VersionedValue.NO_EXPIRY, OptionalLong.empty(), new byte[0]);

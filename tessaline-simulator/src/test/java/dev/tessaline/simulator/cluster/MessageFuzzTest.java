@@ -61,8 +61,8 @@ class MessageFuzzTest {
     private static final int SEED_COUNT = Integer.getInteger("fuzz.seedCount", 16);
     private static final int TYPE_COUNT = 256;
 
-    /** The ping and the disk check of release 0.4.0, the load poll, which only the server starts, and the census of a recovery. */
-    private static final List<Integer> RARE_EMPTY_REQUEST_TYPES = List.of(161, 50, 41, 51);
+    /** The disk check of release 0.4.0, the load poll, which only the server starts, and the census of a recovery. */
+    private static final List<Integer> RARE_EMPTY_REQUEST_TYPES = List.of(50, 41, 51);
 
     /** The padded load poll, and the padded ping of a probe. */
     private static final List<Integer> PADDED_REQUEST_TYPES = List.of(44, 165);
@@ -160,7 +160,7 @@ class MessageFuzzTest {
             PADDED_REQUEST_TYPES.forEach(type -> sendRequest(type, new Padded<>(Empty.INSTANCE)));
             // Only a founder of an earlier release gets this type.
             sendRequest(
-                    NodeMessages.RESERVE.type(),
+                    NodeMessages.RESERVE_FOR_LEVEL_4.type(),
                     new NodeMessages.ReservationRequest(new CreationAttempt(1, 1, "a1"), null));
             runStep(() -> cluster.join("b2"));
             runStep(() -> cluster.getNodes().getRunningMembers().forEach(this::requestRebalance));

@@ -3,7 +3,6 @@ package dev.tessaline.simulator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.health.Problem;
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.node.admin.NodeAdmin;
 import dev.tessaline.core.node.status.ProblemFinder;
@@ -21,8 +20,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares what status and {@code check-stop} say with the requests that then succeed. */
 class AvailabilityTest {
@@ -114,11 +111,10 @@ class AvailabilityTest {
                 .contains("fewer than two working replicas", expectedCause);
     }
 
-    @ParameterizedTest
-    @EnumSource(names = {"LEVEL_2", "LEVEL_3"})
-    void everyStepOfAnUpgradeIsSafe(FeatureLevel oldLevel) {
+    @Test
+    void everyStepOfAnUpgradeIsSafe() {
         SimulatedCluster mixed = new SimulatedCluster(1, ClusterSettings.DEFAULT);
-        MixedReleases releases = MixedReleases.initializeCluster(mixed, 3, TokenScheme.GROUPED, oldLevel);
+        MixedReleases releases = MixedReleases.initializeCluster(mixed, 3, TokenScheme.GROUPED);
 
         for (String name : List.of("a1", "b1", "c1")) {
             releases.upgradeNode(mixed.getNode(name));
@@ -246,80 +242,9 @@ class AvailabilityTest {
                 .isEmpty();
     }
 
-    @Test
-    void oldCoordinatorThatNobodyProbesDoesNotCountAsMissed() {
-        SimulatedCluster mixed = new SimulatedCluster(1, ClusterSettings.DEFAULT);
-        MixedReleases releases = MixedReleases.initializeCluster(mixed, 6, TokenScheme.GROUPED, FeatureLevel.LEVEL_3);
-        for (String name : List.of("a1", "b1")) {
-            releases.upgradeNode(mixed.getNode(name));
-            mixed.awaitSettled();
-        }
-
-        StopCheck check = checkStop(mixed, List.of("a1"));
-
-        assertThat(check.safe()).as(check.reason()).isTrue();
-    }
-
-    @Test
-    @ExpectedToFail(value = "an earlier release has no probe of its disk", withExceptions = AssertionError.class)
-    void stopIsUnsafeBesideTheHungDiskOfAnIdleOldMember() {
-        SimulatedCluster mixed = createClusterWithUpgradedA1(3);
-        mixed.getNode("b1").getDisk().setLatency(Duration.ofDays(1));
-
-        assertThat(checkStop(mixed, List.of("c1")).safe()).isFalse();
-    }
-
-    @Test
-    @ExpectedToFail(value = "an earlier release has no probe of its links", withExceptions = AssertionError.class)
-    void stopIsUnsafeBesideANewlyCutLinkOfIdleOldMembers() {
-        SimulatedCluster mixed = createClusterWithUpgradedA1(3);
-        mixed.getNetwork()
-                .drop(packet -> packet.lane() != Lane.DATAGRAM
-                        && packet.involvesHost(mixed.getNode("b1").getHost())
-                        && packet.involvesHost(mixed.getNode("c1").getHost()));
-
-        assertThat(checkStop(mixed, List.of("a1")).safe()).isFalse();
-    }
-
     private static StopCheck checkStop(SimulatedCluster target, List<String> names) {
         return target.runCommand(
                 "check-stop", callback -> target.getNode("a1").getAdmin().checkStop(names, callback::onSuccess));
-    }
-
-    @Test
-    void cutLinkBetweenOldMembersMakesNoKeyUnavailable() {
-        SimulatedCluster mixed = createClusterWithUpgradedA1(4);
-        mixed.getNodes()
-                .getRunningMembers()
-                .forEach(node -> node.getNode().getHealthMonitor().start(() -> 0));
-        mixed.getNetwork()
-                .drop(packet -> packet.lane() != Lane.DATAGRAM
-                        && packet.involvesHost(mixed.getNode("b1").getHost())
-                        && packet.involvesHost(mixed.getNode("c1").getHost()));
-        mixed.runFor(Duration.ofSeconds(30));
-
-        assertThat(mixed.getStatus("a1").underReplicatedRanges().isEmpty()).isFalse();
-        assertThat(mixed.getStatus("a1").unavailableRanges().isEmpty()).isTrue();
-    }
-
-    @Test
-    void oldMemberThatAProbeMissesProvesNoLink() {
-        SimulatedCluster mixed = createClusterWithUpgradedA1(3);
-        mixed.getNetwork()
-                .partition(List.of(mixed.getNode("c1").getHost()), Set.of(Lane.CONTROL, Lane.BULK, Lane.DATA));
-
-        StopCheck check = mixed.runCommand(
-                "check-stop", callback -> mixed.getNode("a1").getAdmin().checkStop(List.of("a1"), callback::onSuccess));
-
-        assertThat(check.safe()).isFalse();
-    }
-
-    private static SimulatedCluster createClusterWithUpgradedA1(int nodeCount) {
-        SimulatedCluster mixed = new SimulatedCluster(1, ClusterSettings.DEFAULT);
-        MixedReleases.initializeCluster(mixed, nodeCount, TokenScheme.GROUPED, FeatureLevel.LEVEL_3)
-                .upgradeNode(mixed.getNode("a1"));
-        mixed.awaitSettled();
-        return mixed;
     }
 
     @Test

@@ -27,12 +27,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterCreationTest {
-    private static final Set<Integer> RESERVE_TYPES = Set.of(12, 13);
+    private static final Set<Integer> RESERVE_TYPES =
+            Set.of(NodeMessages.RESERVE.type(), NodeMessages.RESERVE_FOR_LEVEL_4.type());
 
     private final SimulatedCluster cluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
 
@@ -244,11 +243,10 @@ class ClusterCreationTest {
         assertThat(cluster.set("b1", "vehicle").isSuccessful()).isTrue();
     }
 
-    @ParameterizedTest
-    @EnumSource(names = {"LEVEL_2", "LEVEL_3"})
-    void founderOfAnEarlierReleaseBecomesAMember(FeatureLevel oldLevel) {
+    @Test
+    void founderOfAnEarlierReleaseBecomesAMember() {
         SimulatedNode oldFounder = cluster.getNodes().addNode("c1");
-        oldFounder.getHost().setSupportedLevel(oldLevel);
+        oldFounder.getHost().setSupportedLevel(FeatureLevel.LEVEL_4);
         oldFounder.start();
         startBlankNodes("a1", "b1");
 
@@ -256,7 +254,7 @@ class ClusterCreationTest {
         cluster.runFor(Duration.ofSeconds(15));
 
         assertThat(oldFounder.isReady()).isTrue();
-        assertThat(cluster.getStatus("a1").featureLevel()).isEqualTo(oldLevel);
+        assertThat(cluster.getStatus("a1").featureLevel()).isEqualTo(FeatureLevel.LEVEL_4);
         assertThat(cluster.set("c1", "vehicle").isSuccessful()).isTrue();
     }
 
@@ -276,7 +274,7 @@ class ClusterCreationTest {
 
     @Test
     void levelRisesAfterAFounderWasMistakenForAnEarlierRelease() {
-        cluster.getNetwork().drop(packet -> packet.type() == NodeMessages.RESERVE_FOR_LEVEL_4.type());
+        cluster.getNetwork().drop(packet -> packet.type() == NodeMessages.RESERVE.type());
         startBlankNodes("a1", "b1", "c1");
 
         initialize("a1", 3);

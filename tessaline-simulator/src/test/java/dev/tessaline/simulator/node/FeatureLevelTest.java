@@ -37,7 +37,7 @@ class FeatureLevelTest {
         cluster.join("b2");
         cluster.awaitSettled();
         cluster.runFor(SEVERAL_POLLS);
-        assertThat(getLevels()).containsOnly(FeatureLevel.LEVEL_2);
+        assertThat(getLevels()).containsOnly(FeatureLevel.LEVEL_4);
 
         upgradeNodes("a2");
         cluster.runFor(SEVERAL_POLLS);
@@ -48,27 +48,11 @@ class FeatureLevelTest {
     }
 
     @Test
-    void levelRisesToTheHighestThatAllOfThreeReleasesSupport() {
-        upgradeNodes("a1", "b1", "c1");
-        SimulatedNode node = cluster.getNode("a2");
-        node.crash();
-        node.getHost().setSupportedLevel(FeatureLevel.LEVEL_3);
-        node.start();
-        cluster.runFor(SEVERAL_POLLS);
-        assertThat(getLevels()).containsOnly(FeatureLevel.LEVEL_3);
-
-        upgradeNodes("a2");
-        cluster.runFor(SEVERAL_POLLS);
-
-        assertThat(getLevels()).containsOnly(FeatureLevel.LEVEL_4);
-    }
-
-    @Test
     void deadMemberBlocksTheLevelUntilItIsRemoved() {
         upgradeNodes("a1", "b1", "c1");
         cluster.getNode("a2").crash();
         cluster.runFor(SEVERAL_POLLS);
-        assertThat(getLevels()).containsOnly(FeatureLevel.LEVEL_2);
+        assertThat(getLevels()).containsOnly(FeatureLevel.LEVEL_4);
 
         cluster.remove("a1", "a2");
         cluster.runFor(SEVERAL_POLLS);
@@ -91,7 +75,7 @@ class FeatureLevelTest {
                 "a1 knows that a2 has left", () -> cluster.getNode("a1").isKnownDeparted(leaver.getId()));
         cluster.runFor(Duration.ofSeconds(3));
         assertThat(leaver.isRunning()).isTrue();
-        assertThat(getLevels()).containsOnly(FeatureLevel.LEVEL_2);
+        assertThat(getLevels()).containsOnly(FeatureLevel.LEVEL_4);
 
         leaver.retire();
         cluster.runFor(SEVERAL_POLLS);
@@ -112,7 +96,7 @@ class FeatureLevelTest {
         cluster.leave("a2");
 
         cluster.runUntil("a2 has left", () -> cluster.getNode("a1").isKnownDeparted(leaver.getId()));
-        assertThat(getLevel(cluster.getNode("a1"))).isEqualTo(FeatureLevel.LEVEL_2);
+        assertThat(getLevel(cluster.getNode("a1"))).isEqualTo(FeatureLevel.LEVEL_4);
     }
 
     @Test
@@ -137,7 +121,7 @@ class FeatureLevelTest {
         upgradeNodes("a2");
         cluster.runFor(SEVERAL_POLLS);
 
-        assertThat(getLevels()).containsOnly(FeatureLevel.LEVEL_2);
+        assertThat(getLevels()).containsOnly(FeatureLevel.LEVEL_4);
     }
 
     @Test

@@ -3,7 +3,6 @@ package dev.tessaline.simulator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.backup.KeyReplacer;
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
@@ -408,7 +407,7 @@ class FutureTimestampJobTest {
 
     private MixedReleases createEarlierReleaseCluster() {
         cluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
-        return MixedReleases.initializeCluster(cluster, 3, TokenScheme.GROUPED, FeatureLevel.LEVEL_3);
+        return MixedReleases.initializeCluster(cluster, 3, TokenScheme.GROUPED);
     }
 
     private void upgradeAllNodes(MixedReleases releases) {

@@ -2,7 +2,6 @@ package dev.tessaline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.repair.protocol.PurgeProtocol;
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.EventTimeWrite;
@@ -35,7 +34,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -704,34 +702,6 @@ class FutureTimestampTest {
         return PurgeProtocol.RUN_STEP.requestDecoder().apply(reader).step();
     }
 
-    @ParameterizedTest
-    @EnumSource(names = {"LEVEL_2", "LEVEL_3"})
-    void duringAnUpgradeARestoreResetsTheKeyAndOtherWritesLeaveTheRefusal(FeatureLevel oldLevel) {
-        cluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
-        MixedReleases releases = MixedReleases.initializeCluster(cluster, 3, TokenScheme.GROUPED, oldLevel);
-        writeWhileClocksAreAhead("SET");
-        for (String name : List.of("a1", "b1")) {
-            releases.upgradeNode(cluster.getNode(name));
-            cluster.awaitSettled();
-        }
-
-        runWrite("DEL");
-        assertReportIsRefused("b1", getTrueTimeMillis() + 10);
-        restoreReport(getTrueTimeMillis(), "restored");
-        sendReport(getTrueTimeMillis() + 10, "mixed");
-        assertThat(readValue()).hasValue("mixed");
-        runWrite("SET");
-        assertReportIsRefused("b1", getTrueTimeMillis() + 10);
-
-        releases.upgradeNode(cluster.getNode("c1"));
-        cluster.awaitSettled();
-        cluster.runFor(Duration.ofSeconds(10));
-        resetKey();
-        runWrite("SET");
-        sendReport(getTrueTimeMillis() + 10, "upgraded");
-        assertThat(readValue()).hasValue("upgraded");
-    }
-
     private void assertRepetitionsChangeNothingAfterConcurrentDeletes(Runnable prepareKey) {
         for (int delayMicros = 0; delayMicros < 10_000; delayMicros += 500) {
             prepareKey.run();
@@ -877,20 +847,8 @@ class FutureTimestampTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 10})
+    @ValueSource(ints = {1, 10, 11})
     void aRepeatedReportThatWasDeletedBeforeAnUpgradeIsAcknowledged(int deleteCount) {
-        assertRepeatedReportIsAcknowledgedAfterUpgrade(deleteCount);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "The eleventh DEL has no write time, and its timestamp could be that of one under wrong clocks",
-            withExceptions = AssertionError.class)
-    void aRepeatedReportThatWasDeletedElevenTimesBeforeAnUpgradeIsAcknowledged() {
-        assertRepeatedReportIsAcknowledgedAfterUpgrade(11);
-    }
-
-    private void assertRepeatedReportIsAcknowledgedAfterUpgrade(int deleteCount) {
         MixedReleases releases = createEarlierReleaseCluster();
         long eventTimeMillis = getTrueTimeMillis() + 240_000;
         sendReport(eventTimeMillis, "ahead");
@@ -920,7 +878,7 @@ class FutureTimestampTest {
 
     private MixedReleases createEarlierReleaseCluster() {
         cluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
-        return MixedReleases.initializeCluster(cluster, 3, TokenScheme.GROUPED, FeatureLevel.LEVEL_3);
+        return MixedReleases.initializeCluster(cluster, 3, TokenScheme.GROUPED);
     }
 
     private void upgradeAllNodes(MixedReleases releases) {

@@ -341,7 +341,7 @@ class ReplacementTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void replacementDuringAnUpgradeProceedsOrIsReported(boolean predecessorIsUpgraded) {
+    void replacementDuringAnUpgradeProceeds(boolean predecessorIsUpgraded) {
         cluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
         MixedReleases releases = MixedReleases.initializeCluster(cluster, 3, TokenScheme.GROUPED);
         if (predecessorIsUpgraded) {
@@ -349,15 +349,23 @@ class ReplacementTest {
             cluster.awaitSettled();
         }
 
+        startReplacement("a2", "a1");
+
+        awaitState("a1", NodeState.LEFT);
+    }
+
+    @Test
+    void replacementWhosePredecessorIsNeverAskedToLeaveIsReported() {
+        cluster = SimulatedCluster.create(1, 3);
+        cluster.getNetwork().drop(packet -> packet.type() == NodeMessages.REQUEST_LEAVE.type());
+
         SimulatedNode spare = startReplacement("a2", "a1");
 
-        if (!predecessorIsUpgraded) {
-            cluster.runFor(Duration.ofSeconds(30));
-            assertThat(spare.getNode().getHealth().findProblems())
-                    .anyMatch(problem -> problem.kind() == ProblemKind.MOVE_BLOCKED
-                            && String.valueOf(problem.advice()).contains("tessaline leave"));
-            cluster.leave("a1");
-        }
+        cluster.runFor(Duration.ofSeconds(30));
+        assertThat(spare.getNode().getHealth().findProblems())
+                .anyMatch(problem -> problem.kind() == ProblemKind.MOVE_BLOCKED
+                        && String.valueOf(problem.advice()).contains("tessaline leave"));
+        cluster.leave("a1");
         awaitState("a1", NodeState.LEFT);
     }
 

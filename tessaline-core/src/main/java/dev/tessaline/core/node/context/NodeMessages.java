@@ -21,7 +21,7 @@ import dev.tessaline.core.wire.WireWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The calls of this package. Types 1 to 3, 12 and 13 also work between processes that share no cluster. */
+/** The calls of this package. Types 1 to 3, 13 and 14 also work between processes that share no cluster. */
 public final class NodeMessages {
     /** Exchanges candidates. The reply's stamp tells which process, of which cluster, listens at an address. */
     public static final RpcMethod<Hello, Hello> HELLO = new RpcMethod<>(1, Lane.DATAGRAM, Hello::decode, Hello::decode);
@@ -31,9 +31,9 @@ public final class NodeMessages {
 
     /** Asks a blank process to become a founder for no other attempt to create a cluster. */
     public static final RpcMethod<ReservationRequest, Reservation> RESERVE =
-            new RpcMethod<>(12, Lane.DATAGRAM, ReservationRequest::decode, Reservation::decode);
+            new RpcMethod<>(14, Lane.DATAGRAM, ReservationRequest::decode, Reservation::decode);
 
-    /** Like {@link #RESERVE}, but only a release that supports level 4 answers it. Earlier releases drop it. */
+    /** Like {@link #RESERVE}, which release 0.6.0 drops. That release sends and answers this one. */
     public static final RpcMethod<ReservationRequest, Reservation> RESERVE_FOR_LEVEL_4 =
             new RpcMethod<>(13, Lane.DATAGRAM, ReservationRequest::decode, Reservation::decode);
 
@@ -52,7 +52,7 @@ public final class NodeMessages {
     public static final RpcMethod<RangeSet, RangeSet> RECOVER =
             new RpcMethod<>(7, Lane.CONTROL, RangeSet::decode, RangeSet::decode);
 
-    /** Asks the sender of {@link #RECOVER} for the ranges that it is requesting now. Since level 4. */
+    /** Asks the sender of {@link #RECOVER} for the ranges that it is requesting now. */
     public static final RpcMethod<Empty, RangeSet> GET_RECOVERY_REQUEST =
             new RpcMethod<>(172, Lane.CONTROL, Empty::decode, RangeSet::decode);
 
@@ -63,7 +63,7 @@ public final class NodeMessages {
     public static final RpcMethod<Empty, Empty> REBALANCE =
             new RpcMethod<>(170, Lane.DATAGRAM, Empty::decode, Empty::decode);
 
-    /** Asks the member with the given id to leave, because the sender replaces it. Release 0.4.0 drops it. */
+    /** Asks the member with the given id to leave, because the sender replaces it. */
     public static final RpcMethod<NodeId, Empty> REQUEST_LEAVE =
             new RpcMethod<>(171, Lane.DATAGRAM, NodeId::decode, Empty::decode);
 

@@ -93,7 +93,6 @@ public final class NodeServices {
         replicaProbe = new ReplicaProbe(
                 environment.loop(),
                 context.rpc(),
-                context.localProcess(),
                 membership,
                 settings.replication().requestTimeout(),
                 completion -> barrier.runAfterPendingWrites(() -> probedLoop

@@ -56,9 +56,9 @@ final class FounderReservations {
         this.backoffDeadlineNanos = context.getTimeNanos();
         Rpc.Server<ReservationRequest, Reservation> server =
                 (_, request, reply) -> reply.accept(reserveProcess(request));
-        context.rpc().register(NodeMessages.RESERVE, server);
-        if (supportsLevel4()) {
-            context.rpc().register(NodeMessages.RESERVE_FOR_LEVEL_4, server);
+        context.rpc().register(NodeMessages.RESERVE_FOR_LEVEL_4, server);
+        if (supportsLevel5()) {
+            context.rpc().register(NodeMessages.RESERVE, server);
         }
     }
 
@@ -113,8 +113,8 @@ final class FounderReservations {
         }
     }
 
-    private boolean supportsLevel4() {
-        return context.localProcess().getSupportedLevel().isAtLeast(FeatureLevel.LEVEL_4);
+    private boolean supportsLevel5() {
+        return context.localProcess().getSupportedLevel().isAtLeast(FeatureLevel.LEVEL_5);
     }
 
     private boolean isLocal(CreationAttempt attempt) {
@@ -132,7 +132,7 @@ final class FounderReservations {
         private final Consumer<FeatureLevel> onReserved;
         private final Queue<Candidate> awaitedFounders;
         private final Set<String> answeredNames = new HashSet<>();
-        private final Set<Candidate> level4Founders = new HashSet<>();
+        private final Set<Candidate> level5Founders = new HashSet<>();
         private final Map<Candidate, CreationAttempt> earlierHolders = new HashMap<>();
 
         LocalAttempt(List<Candidate> founders, Consumer<FeatureLevel> onReserved) {
@@ -152,11 +152,11 @@ final class FounderReservations {
             for (int count = Math.min(awaitedFounders.size(), MAX_REQUESTS_PER_ROUND); count > 0; count--) {
                 Candidate founder = awaitedFounders.remove();
                 awaitedFounders.add(founder);
-                if (supportsLevel4()) {
-                    sendRequest(founder, NodeMessages.RESERVE_FOR_LEVEL_4);
-                }
-                if (!supportsLevel4() || context.getTimeNanos() - oldReleaseDeadlineNanos > 0) {
+                if (supportsLevel5()) {
                     sendRequest(founder, NodeMessages.RESERVE);
+                }
+                if (!supportsLevel5() || context.getTimeNanos() - oldReleaseDeadlineNanos > 0) {
+                    sendRequest(founder, NodeMessages.RESERVE_FOR_LEVEL_4);
                 }
             }
             context.getLoop().schedule(REQUEST_INTERVAL, this::sendRequests);
@@ -172,8 +172,8 @@ final class FounderReservations {
                             new ReservationRequest(attempt, ended ? earlier : null),
                             Discovery.CALL_TIMEOUT,
                             (stamp, reservation) -> {
-                                if (method.equals(NodeMessages.RESERVE_FOR_LEVEL_4)) {
-                                    level4Founders.add(founder);
+                                if (method.equals(NodeMessages.RESERVE)) {
+                                    level5Founders.add(founder);
                                 }
                                 handleReply(founder, stamp, reservation.holder());
                             });
@@ -181,9 +181,7 @@ final class FounderReservations {
 
         /** The members raise a level that is too low as soon as all of them run. */
         private FeatureLevel selectFirstLevel() {
-            return supportsLevel4() && !level4Founders.containsAll(founders)
-                    ? FeatureLevel.OLDEST_SERVED
-                    : context.localProcess().getSupportedLevel();
+            return level5Founders.containsAll(founders) ? FeatureLevel.LEVEL_5 : FeatureLevel.LEVEL_4;
         }
 
         private void handleReply(Candidate founder, ProcessStamp stamp, @Nullable CreationAttempt founderHolder) {

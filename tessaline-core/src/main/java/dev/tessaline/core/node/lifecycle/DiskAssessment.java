@@ -1,7 +1,5 @@
 package dev.tessaline.core.node.lifecycle;
 
-import dev.tessaline.core.messaging.FeatureLevel;
-import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.node.identity.IdentityRecord;
 import dev.tessaline.core.node.identity.Progress;
 import dev.tessaline.core.ownership.persistence.StartMode;
@@ -31,7 +29,7 @@ record DiskAssessment(@Nullable IdentityRecord identity, long durablePosition, D
     }
 
     /** Returns the start mode, given the highest progress that reachable peers have {@code seen} from this node. */
-    StartMode chooseStartMode(Progress seen, LocalProcess process) {
+    StartMode chooseStartMode(Progress seen) {
         if (identity == null || identity.startMode() == StartMode.STALE || disk.condition() == DiskCondition.CORRUPT) {
             return StartMode.STALE;
         }
@@ -54,7 +52,7 @@ record DiskAssessment(@Nullable IdentityRecord identity, long durablePosition, D
                                     seen.durablePosition()));
             return StartMode.STALE;
         }
-        if (disk.freshness() == DiskFreshness.DISPUTED && process.isActive(FeatureLevel.LEVEL_3)) {
+        if (disk.freshness() == DiskFreshness.DISPUTED) {
             return StartMode.DISPUTED;
         }
         return proved ? StartMode.INTACT : StartMode.UNPROVED;

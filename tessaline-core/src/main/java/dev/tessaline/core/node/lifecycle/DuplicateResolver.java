@@ -1,6 +1,5 @@
 package dev.tessaline.core.node.lifecycle;
 
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.RpcMethod;
 import dev.tessaline.core.node.context.ControlContext;
@@ -108,7 +107,7 @@ final class DuplicateResolver {
             return Authority.NONE;
         }
         updateCompleteness();
-        if (!complete && context.localProcess().isActive(FeatureLevel.LEVEL_4)) {
+        if (!complete) {
             return Authority.PARTIAL_OWNER;
         }
         return voting ? Authority.VOTING_OWNER : Authority.PROVED_OWNER;

@@ -185,7 +185,7 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
             persistAndStart(
                     roster,
                     createLocalState(findings.member(), generation),
-                    assessment.chooseStartMode(findings.progress(), context.localProcess()),
+                    assessment.chooseStartMode(findings.progress()),
                     !findings.formerAddresses().isEmpty());
         }
     }

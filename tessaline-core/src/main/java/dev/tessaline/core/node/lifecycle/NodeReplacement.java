@@ -174,7 +174,6 @@ final class NodeReplacement {
         if (membership.isReportedDown(predecessorId)) {
             removeIfDispensable(getMember(predecessorId), retry);
         } else {
-            // Release 0.4.0 drops the request.
             context.createPoll(NodeMessages.REQUEST_LEAVE, RETRY_INTERVAL)
                     .collectReplies(
                             List.of(getMember(predecessorId)),

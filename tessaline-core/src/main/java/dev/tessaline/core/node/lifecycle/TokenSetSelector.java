@@ -1,20 +1,16 @@
 package dev.tessaline.core.node.lifecycle;
 
 import dev.tessaline.core.liveness.MembershipService;
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.node.context.ControlContext;
 import dev.tessaline.core.node.context.NodeMessages;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
-import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.TokenSetAllocator;
 import dev.tessaline.core.ring.TokenSets;
 import dev.tessaline.core.ring.VacancyPlanner;
 import dev.tessaline.core.wire.Empty;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,18 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class TokenSetSelector {
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
-    /** A member that missed a cancelled leave ranks the selections differently, so the preference must end. */
-    private static final Duration CANCELLED_LEAVE_PREFERENCE = Duration.ofSeconds(10);
-
     private final ControlContext context;
     private final MembershipService membership;
     private final NodeId localId;
     private final NodeReplacement replacement;
-    private final Set<NodeId> leavingIds = new HashSet<>();
-
-    /** The members that have just cancelled a leave. They still have most of their data, so they get their sets back. From level 4, {@link TokenSets#precedence} does that. */
-    private final Set<NodeId> returnedIds = new HashSet<>();
-
     private long checkedMapDigest;
     private boolean publishing;
 
@@ -71,7 +59,6 @@ final class TokenSetSelector {
 
     private void updateSelection() {
         checkedMapDigest = membership.getTokenMap().getDigest();
-        membership.getMembers().forEach(this::trackLeave);
         TokenSetAllocator allocator = createAllocator();
         if (!allocator.isRackGrouped() || replacement.isPending()) {
             return;
@@ -81,20 +68,6 @@ final class TokenSetSelector {
         if (allocator.isAboveVacancies(local)) {
             publishSets(VacancyPlanner.planMoves(membership.getMembers(), local.rack())
                     .get(localId));
-        }
-    }
-
-    private void trackLeave(Member member) {
-        if (member.state() == NodeState.LEAVING) {
-            leavingIds.add(member.id());
-        } else if (leavingIds.remove(member.id())
-                && member.state().isStaying()
-                && !context.localProcess().isActive(FeatureLevel.LEVEL_4)) {
-            returnedIds.add(member.id());
-            context.getLoop().schedule(CANCELLED_LEAVE_PREFERENCE, () -> {
-                returnedIds.remove(member.id());
-                updateSelection();
-            });
         }
     }
 
@@ -129,8 +102,7 @@ final class TokenSetSelector {
         return new TokenSetAllocator(
                 membership.getMembers(),
                 getLocalMember().rack(),
-                context.settings().tokenLimit(),
-                returnedIds);
+                context.settings().tokenLimit());
     }
 
     private Member getLocalMember() {
