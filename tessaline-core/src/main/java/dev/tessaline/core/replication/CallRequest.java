@@ -35,6 +35,13 @@ final class CallRequest<T extends @Nullable Object> extends KeyRequest {
                 key, call, request -> new WriteResult(request.getRecord().getVersion(), request.keyExisted));
     }
 
+    static <T extends @Nullable Object> KeyRequest createUpdate(
+            Key key, KeyUpdate update, ClientCall<T> call, Function<UpdateResult, T> result) {
+        var request = new CallRequest<T>(key, call, finished -> result.apply(finished.getUpdateResult()));
+        request.prepareUpdate(update);
+        return request;
+    }
+
     void prepareReport(EventTimeWrite report) {
         prepareSetNewer(
                 report.eventTimeMillis(),

@@ -4,6 +4,7 @@ import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.TimeBounds;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,10 @@ public abstract class KeyRequest {
          * Stores a report unless the key holds a later record; success does not say which happened. A SET or DEL counts as an
          * event at its own version's timestamp. Repeating the request has no further effect.
          */
-        SET_NEWER
+        SET_NEWER,
+
+        /** Applies a {@link KeyUpdate} atomically. */
+        UPDATE
     }
 
     private final RecordBuffer record = new RecordBuffer();
@@ -32,6 +36,8 @@ public abstract class KeyRequest {
     private boolean expiryRelative;
     private long eventTimeMillis;
     private long deadlineNanos;
+    private @Nullable KeyUpdate update;
+    private @Nullable UpdateResult updateResult;
     private TimeBounds readTime = TimeBounds.UNKNOWN;
 
     /** When the query phase must end, so that a store still fits before the deadline. */
@@ -68,7 +74,39 @@ public abstract class KeyRequest {
         eventTimeMillis = newEventTimeMillis;
     }
 
+    /** The record of the request then needs only the key. */
+    public final void prepareUpdate(KeyUpdate newUpdate) {
+        prepare(
+                Kind.UPDATE,
+                newUpdate.getExpiry().millis(),
+                newUpdate.getExpiry().relative());
+        update = newUpdate;
+    }
+
+    final KeyUpdate getUpdate() {
+        return Objects.requireNonNull(update);
+    }
+
+    /** Returns the result of an update that has succeeded. */
+    public final UpdateResult getUpdateResult() {
+        return Objects.requireNonNull(updateResult);
+    }
+
+    final void setUpdateResult(UpdateResult result) {
+        updateResult = result;
+    }
+
+    /** Drops the references to an update and its result, which may hold large values. */
+    public final void releaseUpdate() {
+        // The test avoids the collector's store barriers.
+        if (update != null || updateResult != null) {
+            update = null;
+            updateResult = null;
+        }
+    }
+
     private void prepare(Kind newKind, long newExpiryMillis, boolean relative) {
+        releaseUpdate();
         kind = newKind;
         expiryMillis = newExpiryMillis;
         expiryRelative = relative;

@@ -59,6 +59,16 @@ public interface KeyValueService {
         submit(request);
     }
 
+    /** Applies {@code update} atomically. A result with an error fails the call. */
+    default void update(Key key, KeyUpdate update, ClientCall<UpdateResult> call) {
+        submit(CallRequest.createUpdate(key, update, call, result -> result));
+    }
+
+    /** See {@link ResetEventTime}. The result is whether the floor was lowered. */
+    default void resetEventTime(Key key, ClientCall<Boolean> call) {
+        submit(CallRequest.createUpdate(key, ResetEventTime.INSTANCE, call, result -> result.number() == 1));
+    }
+
     /** See {@link KeyRequest.Kind#SET_NEWER}. */
     default void setNewer(Key key, EventTimeWrite report, ClientCall<WriteResult> call) {
         CallRequest<WriteResult> request = CallRequest.createWrite(key, call);

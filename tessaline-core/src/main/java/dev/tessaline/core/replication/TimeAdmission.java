@@ -158,7 +158,7 @@ final class TimeAdmission {
         }
         return switch (request.getKind()) {
             case GET -> false;
-            case SET, DELETE ->
+            case SET, DELETE, UPDATE ->
                 isUndecided(request.getExpiry(), now)
                         || (found != null && found.getVersion().hasReportHistory())
                         || now.getLatestMillis() - now.getEarliestMillis() > MAX_PLAIN_WRITE_ERROR_MILLIS;

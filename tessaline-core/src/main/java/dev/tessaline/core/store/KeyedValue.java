@@ -14,11 +14,14 @@ public record KeyedValue(Key key, VersionedValue value) implements Encodable {
 
     /** Returns an upper bound of the encoded size. */
     public int getSizeBytes() {
-        return OVERHEAD_BYTES + key.getBytes().length + value.getValueLength();
+        return OVERHEAD_BYTES
+                + key.getBytes().length
+                + value.getValueLength()
+                + value.extension().estimateSizeBytes();
     }
 
     public RecordHeader getHeader() {
-        return new RecordHeader(key, value.version(), value.isTombstone(), value.expiresAtMillis());
+        return new RecordHeader(key, value.version(), value.isTombstone(), value.expiresAtMillis(), value.extension());
     }
 
     @Override

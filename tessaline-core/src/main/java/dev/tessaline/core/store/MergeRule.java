@@ -13,6 +13,8 @@ package dev.tessaline.core.store;
  *       headers, the higher value wins, which {@link RecordBuffer#supersedes} decides.
  *   <li>The winner inherits the loser's report history, which its query misses if the two writes are concurrent. Inheriting it
  *       does not count in rules 2 and 3.
+ *   <li>The winner keeps its {@link RecordExtension}, with the higher of the two promises. A {@linkplain
+ *       VersionedValue#isPlaceholder placeholder} loses to every record, so it contributes only its promise.
  * </ol>
  *
  * <p>Rule 1 makes the relation cyclic: a record can lose to a tombstone and beat it once that is pending erasure. Purge rounds keep the three
@@ -22,6 +24,9 @@ final class MergeRule {
     private MergeRule() {}
 
     static boolean supersedes(Version version, long endMillis, Version otherVersion, long otherEndMillis) {
+        if (version.isNone() || otherVersion.isNone()) {
+            return !version.isNone();
+        }
         if (version.isPendingErasure() != otherVersion.isPendingErasure()) {
             return version.isPendingErasure()
                     ? !replacesPendingErasure(otherVersion, version)

@@ -11,22 +11,25 @@ import java.util.Objects;
 /**
  * Records in one reusable array, which another thread reads sequentially. A key may occur more than once. Not thread-safe.
  *
- * <pre>valueLength:4 keyLength:4 token:8 timestampMicros:8 writeId:8 expiresAtMillis:8 key value</pre>
+ * <pre>valueLength:4 keyLength:2 extensionLength:2 token:8 timestampMicros:8 writeId:8 expiresAtMillis:8
+ * key extension value</pre>
  */
 public final class PackedRecords {
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final int KEY_LENGTH_OFFSET = 4;
+    private static final int LENGTHS_OFFSET = 4;
     private static final int TOKEN_OFFSET = 8;
     private static final int TIMESTAMP_OFFSET = 16;
     private static final int WRITE_ID_OFFSET = 24;
     private static final int EXPIRY_OFFSET = 32;
     private static final int KEY_OFFSET = 40;
     private static final int INITIAL_CAPACITY_BYTES = 256;
+    private static final byte[] NO_BYTES = {};
 
     private byte[] bytes;
     private int sizeBytes;
     private int count;
+    private boolean extended;
 
     public PackedRecords() {
         this(INITIAL_CAPACITY_BYTES);
@@ -62,23 +65,36 @@ public final class PackedRecords {
         int keyLength = record.getKeyLength();
         int valueLength = Math.max(0, record.getValueLength());
         int offset = sizeBytes;
-        sizeBytes += KEY_OFFSET + keyLength + valueLength;
+        byte[] extension = record.getExtension().isNone()
+                ? NO_BYTES
+                : record.getExtension().toBytes();
+        int extensionOffset = offset + KEY_OFFSET + keyLength;
+        sizeBytes = extensionOffset + extension.length + valueLength;
         if (sizeBytes > bytes.length) {
             bytes = Arrays.copyOf(bytes, Math.max(sizeBytes, 2 * bytes.length));
         }
         INT.set(bytes, offset, record.getValueLength());
-        INT.set(bytes, offset + KEY_LENGTH_OFFSET, keyLength);
+        INT.set(bytes, offset + LENGTHS_OFFSET, keyLength | (extension.length << Short.SIZE));
         LONG.set(bytes, offset + TOKEN_OFFSET, record.getToken());
         LONG.set(bytes, offset + TIMESTAMP_OFFSET, record.getTimestampMicros());
         LONG.set(bytes, offset + WRITE_ID_OFFSET, record.getWriteId());
         LONG.set(bytes, offset + EXPIRY_OFFSET, record.getExpiresAtMillis());
         System.arraycopy(record.getKeyBytes(), 0, bytes, offset + KEY_OFFSET, keyLength);
-        System.arraycopy(valueSource, valueOffset, bytes, offset + KEY_OFFSET + keyLength, valueLength);
+        if (extension.length > 0) {
+            System.arraycopy(extension, 0, bytes, extensionOffset, extension.length);
+            extended = true;
+        }
+        System.arraycopy(valueSource, valueOffset, bytes, extensionOffset + extension.length, valueLength);
         count++;
     }
 
     public int getCount() {
         return count;
+    }
+
+    /** Returns whether any record has an extension. */
+    public boolean hasExtension() {
+        return extended;
     }
 
     public int getSizeBytes() {
@@ -93,6 +109,7 @@ public final class PackedRecords {
     public void clear() {
         sizeBytes = 0;
         count = 0;
+        extended = false;
     }
 
     /** Returns the array that holds the records, the first at offset 0. */
@@ -102,19 +119,22 @@ public final class PackedRecords {
 
     /** Returns the offset of the record after the one at {@code offset}, or else {@link #getSizeBytes}. */
     public int getNextOffset(int offset) {
-        return offset + KEY_OFFSET + getInt(offset + KEY_LENGTH_OFFSET) + Math.max(0, getInt(offset));
+        return offset + KEY_OFFSET + getKeyLength(offset) + getExtensionLength(offset) + Math.max(0, getInt(offset));
     }
 
     /** Reads the key and header of the record at {@code offset} into {@code target}, and returns the offset of its value. */
     public int readHeader(int offset, RecordBuffer target) {
-        int keyLength = getInt(offset + KEY_LENGTH_OFFSET);
+        int keyLength = getKeyLength(offset);
         target.setKey(getLong(offset + TOKEN_OFFSET), bytes, offset + KEY_OFFSET, keyLength);
         target.setHeader(
                 getLong(offset + TIMESTAMP_OFFSET),
                 getLong(offset + WRITE_ID_OFFSET),
                 getLong(offset + EXPIRY_OFFSET),
                 getInt(offset));
-        return offset + KEY_OFFSET + keyLength;
+        int extensionOffset = offset + KEY_OFFSET + keyLength;
+        int extensionLength = getExtensionLength(offset);
+        target.setExtension(RecordExtension.fromBytes(bytes, extensionOffset, extensionLength));
+        return extensionOffset + extensionLength;
     }
 
     /** Copies the token of each record to the start of {@code tokens}. */
@@ -136,6 +156,14 @@ public final class PackedRecords {
             records.add(new KeyedValue(record.toKey(), Objects.requireNonNull(record.toRecord())));
         }
         return records;
+    }
+
+    private int getKeyLength(int offset) {
+        return getInt(offset + LENGTHS_OFFSET) & 0xFFFF;
+    }
+
+    private int getExtensionLength(int offset) {
+        return getInt(offset + LENGTHS_OFFSET) >>> Short.SIZE;
     }
 
     private int getInt(int offset) {

@@ -2,6 +2,7 @@ package dev.tessaline.core.store;
 
 import dev.tessaline.core.ring.KeyTokens;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ public final class RecordBuffer {
     private long timestampMicros;
     private long writeId;
     private long expiresAtMillis;
+    private RecordExtension extension = RecordExtension.NONE;
     private int valueLength = ABSENT;
     private boolean valueLoaded;
     private byte[] reusedValue = NO_BYTES;
@@ -99,7 +101,7 @@ public final class RecordBuffer {
         setHeader(0, 0, VersionedValue.NO_EXPIRY, ABSENT);
     }
 
-    /** Sets a record whose value is not loaded. {@code newValueLength} may be {@link #TOMBSTONE} or {@link #ABSENT}. */
+    /** Sets a record without an extension, whose value is not loaded. {@code newValueLength} may be {@link #TOMBSTONE} or {@link #ABSENT}. */
     public void setHeader(long newTimestampMicros, long newWriteId, long newExpiresAtMillis, int newValueLength) {
         setVersion(newTimestampMicros, newWriteId, newExpiresAtMillis);
         valueLength = newValueLength;
@@ -118,14 +120,31 @@ public final class RecordBuffer {
                     version.writeId(),
                     header.expiresAtMillis(),
                     header.tombstone() ? TOMBSTONE : 0);
+            setExtension(header.extension());
         }
     }
 
-    /** Sets the version and the expiry, and keeps the value. */
+    /** Sets the version and the expiry, removes the extension, and keeps the value. */
     public void setVersion(long newTimestampMicros, long newWriteId, long newExpiresAtMillis) {
         timestampMicros = newTimestampMicros;
         writeId = newWriteId;
         expiresAtMillis = newExpiresAtMillis;
+        setExtension(RecordExtension.NONE);
+    }
+
+    /** Must follow the call that sets the version. */
+    @SuppressWarnings("ReferenceEquality") // The test avoids the collector's store barrier.
+    public void setExtension(RecordExtension newExtension) {
+        if (extension != newExtension) {
+            extension = newExtension;
+        }
+    }
+
+    /** Copies the record of {@code source} without its key, and leaves the value not loaded. */
+    public void copyHeader(RecordBuffer source) {
+        RecordExtension sourceExtension = source.extension;
+        setHeader(source.timestampMicros, source.writeId, source.expiresAtMillis, source.valueLength);
+        setExtension(sourceExtension);
     }
 
     /** Returns the array into whose start the caller copies a value of {@code length} bytes. */
@@ -153,7 +172,7 @@ public final class RecordBuffer {
 
     /** Copies the record of {@code source} without its key. */
     public void copyRecord(RecordBuffer source) {
-        setHeader(source.timestampMicros, source.writeId, source.expiresAtMillis, source.valueLength);
+        copyHeader(source);
         if (source.sharedValue != null) {
             shareValue(source.sharedValue);
         } else if (source.valueLoaded) {
@@ -168,6 +187,7 @@ public final class RecordBuffer {
             return;
         }
         setHeader(record.version().timestampMicros(), record.version().writeId(), record.expiresAtMillis(), TOMBSTONE);
+        setExtension(record.extension());
         if (record.value() != null) {
             shareValue(record.value());
         }
@@ -177,7 +197,7 @@ public final class RecordBuffer {
     public void setRecord(@Nullable VersionedValue record, int maxValueBytes) {
         setRecord(record);
         if (valueLength > maxValueBytes) {
-            setHeader(timestampMicros, writeId, expiresAtMillis, valueLength);
+            copyHeader(this);
         }
     }
 
@@ -187,6 +207,27 @@ public final class RecordBuffer {
 
     public boolean isTombstone() {
         return valueLength == TOMBSTONE;
+    }
+
+    /** See {@link VersionedValue#isPlaceholder}. */
+    public boolean isPlaceholder() {
+        return isTombstone() && timestampMicros == 0 && writeId == 0;
+    }
+
+    public RecordExtension getExtension() {
+        return extension;
+    }
+
+    public Version getPromise() {
+        return extension.promise();
+    }
+
+    public boolean hasOpenPromise() {
+        return !getPromise().isNone() && extension.hasOpenPromise(getVersion());
+    }
+
+    public OptionalLong getEventTimeMillis() {
+        return extension.getEventTimeMillis(getVersion());
     }
 
     public boolean isPermanentTombstone() {
@@ -244,16 +285,18 @@ public final class RecordBuffer {
 
     /** Like {@link #toHeader()}, for a caller that has the immutable key. */
     public @Nullable RecordHeader toHeader(Key immutableKey) {
-        return isAbsent() ? null : new RecordHeader(immutableKey, getVersion(), isTombstone(), expiresAtMillis);
+        return isAbsent()
+                ? null
+                : new RecordHeader(immutableKey, getVersion(), isTombstone(), expiresAtMillis, extension);
     }
 
     /** Returns an immutable copy of the record, or null if there is none. A value that is not loaded becomes empty. */
     public @Nullable VersionedValue toRecord() {
         if (!hasValue()) {
-            return isAbsent() ? null : new VersionedValue(getVersion(), null, expiresAtMillis);
+            return isAbsent() ? null : new VersionedValue(getVersion(), null, expiresAtMillis, extension);
         }
         byte[] value = sharedValue != null ? sharedValue : Arrays.copyOf(reusedValue, valueLoaded ? valueLength : 0);
-        return new VersionedValue(getVersion(), value, expiresAtMillis);
+        return new VersionedValue(getVersion(), value, expiresAtMillis, extension);
     }
 
     /** Returns whether this record, which is not absent, replaces that of {@code other} under the {@link MergeRule}. */
@@ -293,9 +336,11 @@ public final class RecordBuffer {
         return Arrays.compareUnsigned(getValueBytes(), 0, valueLength, other.getValueBytes(), 0, other.valueLength);
     }
 
-    /** Returns whether merging this record changes {@code present}: it replaces it, or gives it a report history. */
+    /** Returns whether merging this record changes {@code present}: it replaces it, or gives it a report history or a higher promise. */
     public boolean changes(RecordBuffer present) {
-        return supersedes(present) || present.getVersion().inheritsReportHistory(getVersion());
+        return supersedes(present)
+                || present.getVersion().inheritsReportHistory(getVersion())
+                || extension.raisesPromiseOf(present.extension);
     }
 
     /** Reads each cache line of the key and of a small value, and returns a meaningless sum. */

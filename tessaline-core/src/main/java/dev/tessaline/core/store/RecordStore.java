@@ -119,7 +119,7 @@ public interface RecordStore {
     /** Erases every record in {@code ranges}. The change log does not report erasures. */
     void deleteRanges(RangeSet ranges, Completion completion);
 
-    /** Erases the record of each header's key, unless that record supersedes the header. */
+    /** Erases the record of each header's key, unless that record supersedes the header or has an open promise. */
     void purge(List<RecordHeader> headers, Completion completion);
 
     /** Notes that purges run but are far behind. For some seconds, the store may then slow the writes of short-lived records. */

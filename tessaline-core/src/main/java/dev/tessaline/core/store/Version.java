@@ -3,6 +3,7 @@ package dev.tessaline.core.store;
 import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
+import java.util.OptionalLong;
 
 /**
  * Orders the writes of one key: by {@code timestampMicros}, then by the unique {@code writeId}. The write id also encodes the
@@ -10,10 +11,60 @@ import dev.tessaline.core.wire.WireWriter;
  */
 public record Version(long timestampMicros, long writeId) implements Comparable<Version>, Encodable {
 
+    /** Stands for no version: that of a {@linkplain VersionedValue#isPlaceholder placeholder}, or no promise. */
+    public static final Version NONE = new Version(0, 0);
+
+    /** The bits of an event time in milliseconds. */
+    public static final int EVENT_TIME_BITS = 43;
+
+    /** Up to ten writes above a report stay within this many microseconds of its event time. */
+    public static final long MAX_REPORT_OFFSET_MICROS = 30;
+
     private static final long PENDING_ERASURE_FLAG = Long.MIN_VALUE;
+
+    /** The write id of a restored report is its event time, and then this many bits of a hash. */
+    private static final int RESTORED_HASH_BITS = Long.SIZE - 1 - EVENT_TIME_BITS;
+
+    /** The hash with which release 0.6.0 marked a SET or DEL that it stored in the form of a restored report. */
+    private static final long DATED_WRITE_HASH = (1L << RESTORED_HASH_BITS) - 1;
+
+    /** Returns the floor of a write at {@code timeMicros}: above every report up to then, and below every ballot from then on. */
+    public static Version createFloor(long timeMicros) {
+        return new Version(timeMicros, WriteKind.PLAIN.createWriteId(0));
+    }
 
     public static Version decode(WireReader reader) {
         return new Version(reader.readLong(), reader.readLong());
+    }
+
+    public boolean isNone() {
+        return timestampMicros == 0 && writeId == 0;
+    }
+
+    /** Returns this version without the bits for a pending erasure and an inherited report history. */
+    public Version withoutFlags() {
+        return withoutPendingErasure().withoutInheritedHistory();
+    }
+
+    /** Returns whether this promise denies its vote to a store of {@code version}. */
+    public boolean outbids(Version version) {
+        return !isNone() && compareTo(version.withoutFlags()) > 0;
+    }
+
+    /** Returns the event time that this version states. A {@link RecordExtension} overrides it. */
+    public OptionalLong getEventTimeMillis() {
+        Version version = withoutPendingErasure();
+        if (!version.isRestoredReport()) {
+            return isReport() ? OptionalLong.of(version.timestampMicros / 1000) : OptionalLong.empty();
+        }
+        return (writeId & DATED_WRITE_HASH) == DATED_WRITE_HASH
+                ? OptionalLong.empty()
+                : OptionalLong.of((writeId & Long.MAX_VALUE) >> RESTORED_HASH_BITS);
+    }
+
+    /** Returns whether a blind write may have taken this timestamp from a report. One at cluster time avoids it. */
+    public boolean isJustAboveEventTime() {
+        return timestampMicros % 1000 <= MAX_REPORT_OFFSET_MICROS;
     }
 
     public WriteKind getKind() {
@@ -25,8 +76,8 @@ public record Version(long timestampMicros, long writeId) implements Comparable<
     }
 
     /**
-     * Returns whether this is a report that is ordered at another time than its event time. Its write id has few bits of a hash, so
-     * different values can share this version.
+     * Returns whether this is a report that a release before 0.7.0 ordered at another time than its event time. Its
+     * write id has few bits of a hash, so different values can share this version.
      */
     public boolean isRestoredReport() {
         return isRestoredReport(timestampMicros, writeId);
@@ -66,7 +117,7 @@ public record Version(long timestampMicros, long writeId) implements Comparable<
                 && !inheritsReportHistory(earlier);
     }
 
-    Version withInheritedHistory() {
+    public Version withInheritedHistory() {
         return new Version(timestampMicros, WriteKind.MERGED_WITH_REPORT.createWriteId(writeId));
     }
 

@@ -4,6 +4,7 @@ import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,14 +15,24 @@ import org.jspecify.annotations.Nullable;
  *     it to delay its purge, unless it is permanent.
  */
 @SuppressWarnings("ArrayRecordComponent") // A wrapper would cost an allocation per request; equals compares contents.
-public record VersionedValue(Version version, byte @Nullable [] value, long expiresAtMillis) implements Encodable {
+public record VersionedValue(Version version, byte @Nullable [] value, long expiresAtMillis, RecordExtension extension)
+        implements Encodable {
     public static final int MAX_VALUE_BYTES = 8 << 20;
     public static final long NO_EXPIRY = 0;
 
     /** Stands for the length plus one of a tombstone that has an expiry. Since feature level 4. */
     public static final int EXPIRED_TOMBSTONE_CODE = MAX_VALUE_BYTES + 2;
 
+    /** Precedes an extension, which the length plus one then follows. Since feature level 5. */
+    public static final int EXTENSION_CODE = MAX_VALUE_BYTES + 3;
+
+    /** Creates a record without an extension. */
     public VersionedValue(Version version, byte @Nullable [] value, long expiresAtMillis) {
+        this(version, value, expiresAtMillis, RecordExtension.NONE);
+    }
+
+    public VersionedValue(Version version, byte @Nullable [] value, long expiresAtMillis, RecordExtension extension) {
+        this.extension = extension;
         this.version = version;
         this.value = value;
         this.expiresAtMillis = value == null && version.hasReportHistory() ? NO_EXPIRY : expiresAtMillis;
@@ -31,15 +42,23 @@ public record VersionedValue(Version version, byte @Nullable [] value, long expi
         return new VersionedValue(version, null, NO_EXPIRY);
     }
 
+    /** Returns the record that a prepare stores. */
+    public static VersionedValue createPlaceholder(Version promise) {
+        return new VersionedValue(Version.NONE, null, NO_EXPIRY, RecordExtension.ofPromise(promise));
+    }
+
     public static VersionedValue decode(WireReader reader) {
         Version version = Version.decode(reader);
-        int lengthPlusOne = reader.readVarInt(EXPIRED_TOMBSTONE_CODE);
-        if (lengthPlusOne == EXPIRED_TOMBSTONE_CODE) {
-            return new VersionedValue(version, null, reader.readVarLong());
+        RecordExtension extension = RecordExtension.NONE;
+        int lengthPlusOne = reader.readVarInt(EXTENSION_CODE);
+        if (lengthPlusOne == EXTENSION_CODE) {
+            extension = RecordExtension.decode(reader);
+            lengthPlusOne = reader.readVarInt(EXPIRED_TOMBSTONE_CODE);
         }
-        return lengthPlusOne == 0
-                ? createTombstone(version)
-                : new VersionedValue(version, reader.readRaw(lengthPlusOne - 1), reader.readVarLong());
+        if (lengthPlusOne == 0 || lengthPlusOne == EXPIRED_TOMBSTONE_CODE) {
+            return new VersionedValue(version, null, lengthPlusOne == 0 ? NO_EXPIRY : reader.readVarLong(), extension);
+        }
+        return new VersionedValue(version, reader.readRaw(lengthPlusOne - 1), reader.readVarLong(), extension);
     }
 
     /** Returns whether this record replaces {@code other} under the {@link MergeRule}. */
@@ -56,14 +75,42 @@ public record VersionedValue(Version version, byte @Nullable [] value, long expi
         if (present == null) {
             return this;
         }
-        return supersedes(present) ? inheritReportHistory(present.version) : present.inheritReportHistory(version);
+        return supersedes(present)
+                ? inheritReportHistory(present.version).inheritPromise(present.extension)
+                : present.inheritReportHistory(version).inheritPromise(extension);
     }
 
     /** Returns this record with the report history of {@code earlier}, the version of a record that it supersedes. */
     public VersionedValue inheritReportHistory(Version earlier) {
         return version.inheritsReportHistory(earlier)
-                ? new VersionedValue(version.inheritReportHistory(earlier), value, expiresAtMillis)
+                ? new VersionedValue(version.inheritReportHistory(earlier), value, expiresAtMillis, extension)
                 : this;
+    }
+
+    /** Returns this record with the promise of {@code loser}, if that is higher. */
+    public VersionedValue inheritPromise(RecordExtension loser) {
+        return loser.raisesPromiseOf(extension) ? withExtension(extension.inheritPromise(loser)) : this;
+    }
+
+    public VersionedValue withExtension(RecordExtension newExtension) {
+        return new VersionedValue(version, value, expiresAtMillis, newExtension);
+    }
+
+    /** Returns whether this stands for a key that has only a promise. Clients see it as no record. */
+    public boolean isPlaceholder() {
+        return version.isNone();
+    }
+
+    public boolean hasOpenPromise() {
+        return extension.hasOpenPromise(version);
+    }
+
+    public WriteInfo getWriteInfo() {
+        return extension.getWriteInfo(version);
+    }
+
+    public OptionalLong getEventTimeMillis() {
+        return extension.getEventTimeMillis(version);
     }
 
     public boolean isTombstone() {
@@ -77,6 +124,7 @@ public record VersionedValue(Version version, byte @Nullable [] value, long expi
     @Override
     public void encode(WireWriter writer) {
         version.encode(writer);
+        encodeExtension(writer, extension);
         if (value == null) {
             encodeTombstone(writer, expiresAtMillis);
         } else {
@@ -86,7 +134,15 @@ public record VersionedValue(Version version, byte @Nullable [] value, long expi
         }
     }
 
-    /** Writes what follows the version of a tombstone. */
+    /** Writes what follows the version of a record with {@code extension}, which for none is nothing. */
+    public static void encodeExtension(WireWriter writer, RecordExtension extension) {
+        if (!extension.isNone()) {
+            writer.writeVarInt(EXTENSION_CODE);
+            extension.encode(writer);
+        }
+    }
+
+    /** Writes what follows the version and the extension of a tombstone. */
     public static void encodeTombstone(WireWriter writer, long expiresAtMillis) {
         if (expiresAtMillis == NO_EXPIRY) {
             writer.writeVarInt(0);
@@ -101,6 +157,7 @@ public record VersionedValue(Version version, byte @Nullable [] value, long expi
         return other instanceof VersionedValue that
                 && version.equals(that.version)
                 && expiresAtMillis == that.expiresAtMillis
+                && extension.equals(that.extension)
                 && Arrays.equals(value, that.value);
     }
 
@@ -111,6 +168,8 @@ public record VersionedValue(Version version, byte @Nullable [] value, long expi
 
     @Override
     public String toString() {
-        return version + (value == null ? " tombstone" : " " + value.length + " bytes");
+        return version
+                + (value == null ? " tombstone" : " " + value.length + " bytes")
+                + (extension.isNone() ? "" : " " + extension);
     }
 }

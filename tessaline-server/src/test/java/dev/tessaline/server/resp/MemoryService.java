@@ -178,6 +178,7 @@ final class MemoryService implements KeyValueService {
                 },
                 cause -> request.onFailure((RequestException) cause));
         runRequest(key, request.getDeadlineNanos(), limitValue(request, callback), () -> switch (request.getKind()) {
+            case UPDATE -> throw new UnsupportedOperationException("this fake applies no updates");
             case GET -> values.get(key);
             case SET ->
                 values.put(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.replication.KeyRequest;
 import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.core.replication.ResetEventTime;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
@@ -54,6 +55,7 @@ class FinishedRequestTest extends CoordinatorFixture {
         };
         request.getRecord().setKey(key);
         switch (kind) {
+            case UPDATE -> request.prepareUpdate(ResetEventTime.INSTANCE);
             case GET -> request.prepareGet();
             case SET -> request.prepareSet(VersionedValue.NO_EXPIRY, false);
             case DELETE -> request.prepareDelete();

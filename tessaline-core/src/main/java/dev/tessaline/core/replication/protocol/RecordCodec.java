@@ -2,6 +2,7 @@ package dev.tessaline.core.replication.protocol;
 
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.core.store.RecordExtension;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
@@ -14,7 +15,8 @@ import dev.tessaline.core.wire.WireWriter;
  * record  timestampMicros:8 writeId:8 valueLength+1:varint (value expiresAtMillis:varint)?, where 0 is a tombstone
  * </pre>
  *
- * A tombstone with an expiry has {@link VersionedValue#EXPIRED_TOMBSTONE_CODE} for its length, and no value.
+ * A tombstone with an expiry has {@link VersionedValue#EXPIRED_TOMBSTONE_CODE} for its length, and no value. An
+ * extension precedes the length, after {@link VersionedValue#EXTENSION_CODE}.
  */
 final class RecordCodec {
     private RecordCodec() {}
@@ -35,6 +37,7 @@ final class RecordCodec {
     static void writeRecord(WireWriter writer, RecordBuffer record) {
         writer.writeLong(record.getTimestampMicros());
         writer.writeLong(record.getWriteId());
+        VersionedValue.encodeExtension(writer, record.getExtension());
         if (record.hasValue()) {
             int length = record.isValueLoaded() ? record.getValueLength() : 0;
             writer.writeVarInt(length + 1);
@@ -49,15 +52,22 @@ final class RecordCodec {
     static int readHeader(WireReader reader, RecordBuffer record) {
         long timestampMicros = reader.readLong();
         long writeId = reader.readLong();
-        int lengthPlusOne = reader.readVarInt(VersionedValue.EXPIRED_TOMBSTONE_CODE);
+        RecordExtension extension = RecordExtension.NONE;
+        int lengthPlusOne = reader.readVarInt(VersionedValue.EXTENSION_CODE);
+        if (lengthPlusOne == VersionedValue.EXTENSION_CODE) {
+            extension = RecordExtension.decode(reader);
+            lengthPlusOne = reader.readVarInt(VersionedValue.EXPIRED_TOMBSTONE_CODE);
+        }
         if (lengthPlusOne == 0 || lengthPlusOne == VersionedValue.EXPIRED_TOMBSTONE_CODE) {
             long expiresAtMillis = lengthPlusOne == 0 ? VersionedValue.NO_EXPIRY : reader.readVarLong();
             record.setHeader(timestampMicros, writeId, expiresAtMillis, RecordBuffer.TOMBSTONE);
+            record.setExtension(extension);
             return 0;
         }
         int length = lengthPlusOne - 1;
         int offset = reader.skip(length);
         record.setHeader(timestampMicros, writeId, reader.readVarLong(), length);
+        record.setExtension(extension);
         return offset;
     }
 

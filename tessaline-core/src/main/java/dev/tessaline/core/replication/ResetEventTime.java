@@ -1,0 +1,48 @@
+package dev.tessaline.core.replication;
+
+import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.WriteInfo;
+import dev.tessaline.core.time.ClusterClock;
+import dev.tessaline.core.time.TimeBounds;
+import java.util.OptionalLong;
+
+/**
+ * RESETEVENTTIME: lowers a floor that wrong clocks have put ahead to the present, and keeps the value. The number is 1
+ * if it did. It always proposes, because a report history can still revoke a pending erasure, and with it the loss of
+ * the floor that a mere read has seen.
+ */
+public enum ResetEventTime implements KeyUpdate {
+    INSTANCE;
+
+    /** Exceeds the distance by which the time of a coordinator can validly be ahead of that of another. */
+    private static final long MAX_WRITE_LEAD_MILLIS =
+            ClusterClock.MAX_WRITER_SKEW_MICROS / 1000 + ClusterClock.TOLERANCE.toMillis();
+
+    /** Returns whether nothing tells if a report below the floor of {@code info} is earlier than the key's last write. */
+    static boolean hasWrongFloor(WriteInfo info, UpdateTime time) {
+        return info.getFloorMillis() > time.maxValidFloorMillis()
+                || (!info.floorSetByReport() && isAhead(info.getFloorMillis(), time.now()));
+    }
+
+    /** Returns whether no write before {@code now} has validly been made at {@code timeMillis}. */
+    static boolean isAhead(long timeMillis, TimeBounds now) {
+        return timeMillis > now.getLatestMillis() + MAX_WRITE_LEAD_MILLIS;
+    }
+
+    @Override
+    public UpdateResult apply(KeyState state, UpdateTime time) {
+        WriteInfo info = state.getWriteInfo();
+        if (!hasWrongFloor(info, time)) {
+            return UpdateResult.ofChange(state, 0);
+        }
+        // An event time above the floor would still reject RESTOREREPORT and imports.
+        boolean keepsEventTime = info.eventTimeMillis().orElse(Long.MAX_VALUE) <= time.getMillis();
+        var reset = new WriteInfo(
+                Version.createFloor(time.getMicros()),
+                false,
+                keepsEventTime ? info.eventTimeMillis() : OptionalLong.empty(),
+                Math.min(info.writeTimeMicros(), time.getMicros()),
+                info.replacedWriteTimeMicros());
+        return UpdateResult.ofChange(state.withWriteInfo(reset), 1);
+    }
+}

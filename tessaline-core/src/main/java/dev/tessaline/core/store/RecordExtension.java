@@ -1,0 +1,111 @@
+package dev.tessaline.core.store;
+
+import dev.tessaline.core.wire.Encodable;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The optional part of a record's header, written from feature level 5. A key that has had only blind writes at cluster
+ * time has {@link #NONE}, which takes no bytes. The promise belongs to the key and merges by maximum. The other parts
+ * belong to the write, so records of one version agree on them.
+ *
+ * <pre>
+ * flags:1 promise:16? {@link WriteInfo}? {@link ChangeHistory}?
+ * </pre>
+ *
+ * @param promise the highest ballot that was prepared for the key, or {@link Version#NONE}
+ * @param writeInfo null if it follows from the version
+ * @param history null for a blind write
+ */
+public record RecordExtension(
+        Version promise,
+        @Nullable WriteInfo writeInfo,
+        @Nullable ChangeHistory history) implements Encodable {
+    public static final RecordExtension NONE = new RecordExtension(Version.NONE, null, null);
+
+    /** An upper bound of the encoded size. */
+    public static final int MAX_BYTES = 512;
+
+    private static final int PROMISE_FLAG = 1;
+    private static final int WRITE_INFO_FLAG = 2;
+    private static final int HISTORY_FLAG = 4;
+
+    public static RecordExtension ofPromise(Version promise) {
+        return NONE.withPromise(promise);
+    }
+
+    public static RecordExtension decode(WireReader reader) {
+        int flags = reader.readVarInt(PROMISE_FLAG | WRITE_INFO_FLAG | HISTORY_FLAG);
+        Version promise = (flags & PROMISE_FLAG) != 0 ? Version.decode(reader) : Version.NONE;
+        return new RecordExtension(
+                promise,
+                (flags & WRITE_INFO_FLAG) != 0 ? WriteInfo.decode(reader, promise.timestampMicros()) : null,
+                (flags & HISTORY_FLAG) != 0 ? ChangeHistory.decode(reader, promise.timestampMicros()) : null);
+    }
+
+    /** Decodes the result of {@link #toBytes}. A {@code length} of 0 stands for {@link #NONE}. */
+    public static RecordExtension fromBytes(byte[] source, int offset, int length) {
+        return length == 0 ? NONE : decode(new WireReader(source, offset, length));
+    }
+
+    public boolean isNone() {
+        return writeInfo == null && history == null && promise.isNone();
+    }
+
+    /** Returns whether a proposal may still replace the record of {@code version} without having seen it. */
+    public boolean hasOpenPromise(Version version) {
+        return promise.outbids(version);
+    }
+
+    /** Returns whether a record with this extension raises the promise of one with {@code present}. */
+    public boolean raisesPromiseOf(RecordExtension present) {
+        return promise.compareTo(present.promise) > 0;
+    }
+
+    /** Returns the extension that the winner of a merge keeps, if it has this one. */
+    public RecordExtension inheritPromise(RecordExtension loser) {
+        return loser.raisesPromiseOf(this) ? withPromise(loser.promise) : this;
+    }
+
+    public RecordExtension withPromise(Version newPromise) {
+        return newPromise.equals(promise) ? this : new RecordExtension(newPromise, writeInfo, history);
+    }
+
+    /** Returns the write info of a record of {@code version} with this extension. */
+    public WriteInfo getWriteInfo(Version version) {
+        return writeInfo != null ? writeInfo : WriteInfo.ofBlindWrite(version);
+    }
+
+    /** Returns the history of a record of {@code version} with this extension. */
+    public ChangeHistory getHistory(Version version) {
+        return history != null ? history : ChangeHistory.ofBlindWrite(version);
+    }
+
+    /** Returns the event time of a record of {@code version} with this extension, if it is a report. */
+    public OptionalLong getEventTimeMillis(Version version) {
+        return writeInfo != null ? writeInfo.eventTimeMillis() : version.getEventTimeMillis();
+    }
+
+    /** Returns an upper bound of the bytes that this extension adds to an encoded record. */
+    public int estimateSizeBytes() {
+        return isNone() ? 0 : history == null ? MAX_BYTES / 4 : MAX_BYTES;
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+        writer.writeVarInt((promise.isNone() ? 0 : PROMISE_FLAG)
+                | (writeInfo == null ? 0 : WRITE_INFO_FLAG)
+                | (history == null ? 0 : HISTORY_FLAG));
+        if (!promise.isNone()) {
+            promise.encode(writer);
+        }
+        if (writeInfo != null) {
+            writeInfo.encode(writer, promise.timestampMicros());
+        }
+        if (history != null) {
+            history.encode(writer, promise.timestampMicros());
+        }
+    }
+}
