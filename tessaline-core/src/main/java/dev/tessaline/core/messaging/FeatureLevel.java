@@ -10,7 +10,8 @@ import dev.tessaline.core.wire.WireWriter;
  * lowered.
  *
  * <p>Members learn of a raised level at different times. So a node reads every format up to {@link #LATEST} at any
- * time, and writes a format only once {@link LocalProcess#isActive} holds for its level.
+ * time, and writes a format only once {@link LocalProcess#isActive} holds for its level. It does hold for whatever a
+ * member has sent: see {@link MessageDispatcher#deferHigherLevels}.
  */
 public enum FeatureLevel implements Encodable {
     /** The formats of release 0.3.0, in which a blank process also looks for a cluster. */

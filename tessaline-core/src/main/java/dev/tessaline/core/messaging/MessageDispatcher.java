@@ -1,5 +1,6 @@
 package dev.tessaline.core.messaging;
 
+import dev.tessaline.core.wire.WireFormatException;
 import dev.tessaline.core.wire.WireReader;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -18,7 +19,9 @@ public final class MessageDispatcher {
 
     private final @Nullable Handler[] handlers = new Handler[256];
     private final LocalProcess localProcess;
+    private final DeferredMessages deferredMessages = new DeferredMessages();
     private Consumer<Sender> senderListener = _ -> {};
+    private @Nullable Consumer<FeatureLevel> higherLevelListener;
 
     public MessageDispatcher(LocalProcess localProcess) {
         this.localProcess = localProcess;
@@ -46,6 +49,27 @@ public final class MessageDispatcher {
         senderListener = listener;
     }
 
+    /**
+     * From now on, defers the messages of members whose feature level is not active here, and passes that level to
+     * {@code listener}. The listener must activate it, and then call {@link #dispatchDeferredMessages}.
+     *
+     * <p>So no handler stores or passes on a format before this node's directory and connections exclude the releases
+     * that cannot read it.
+     */
+    public void deferHigherLevels(Consumer<FeatureLevel> listener) {
+        higherLevelListener = listener;
+    }
+
+    public void dispatchDeferredMessages() {
+        for (DeferredMessages.Entry entry : deferredMessages.removeAll()) {
+            try {
+                dispatch(entry.sender(), entry.type(), entry.payload());
+            } catch (WireFormatException _) {
+                // The transport drops a malformed message too, and reports the next one of that sender.
+            }
+        }
+    }
+
     /** Reports the origin of a datagram or frame. The transport calls this once before it dispatches the contents. */
     public void reportSender(Sender sender) {
         if (isInCluster(sender)) {
@@ -56,9 +80,20 @@ public final class MessageDispatcher {
     /**
      * Delivers one message, or drops it if its type has no handler yet or its sender is outside the cluster.
      *
-     * @throws dev.tessaline.core.wire.WireFormatException if {@code payload} is malformed
+     * @throws WireFormatException if {@code payload} is malformed
      */
     public void dispatch(Sender sender, int type, WireReader payload) {
+        if (higherLevelListener != null && isMemberAtHigherLevel(sender)) {
+            if (deferredMessages.isEmpty()) {
+                higherLevelListener.accept(sender.getFeatureLevel());
+            }
+            deferredMessages.add(sender, type, payload);
+            return;
+        }
+        if (!deferredMessages.isEmpty() && !isMemberAtHigherLevel(deferredMessages.getFirstSender())) {
+            // A message must not bypass the earlier ones of its connection.
+            dispatchDeferredMessages();
+        }
         Handler handler = handlers[type];
         if (handler != null && isAccepted(sender, type)) {
             handler.handle(sender, payload);
@@ -70,6 +105,12 @@ public final class MessageDispatcher {
                 || type == RESERVE_TYPE
                 || type == RESERVE_FOR_LEVEL_4_TYPE
                 || isInCluster(sender);
+    }
+
+    private boolean isMemberAtHigherLevel(Sender sender) {
+        return !localProcess.isActive(sender.getFeatureLevel())
+                && isInCluster(sender)
+                && sender.getStamp().generation() > 0;
     }
 
     private boolean isInCluster(Sender sender) {

@@ -6,6 +6,9 @@ import dev.tessaline.core.ring.NodeId;
 public interface Sender {
     ProcessStamp getStamp();
 
+    /** Returns the level that was active at the sender. A frame does not tell the levels below 4 from level 4. */
+    FeatureLevel getFeatureLevel();
+
     /** Sends {@code message} to the event loop that sent the received message, on the same lane. */
     void reply(Message message);
 

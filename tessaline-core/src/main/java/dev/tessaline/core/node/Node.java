@@ -58,6 +58,7 @@ public final class Node {
         lifecycle = new NodeLifecycle(
                 context,
                 services,
+                new FeatureLevelTracker(context, services, control, dataLoops),
                 peerProgress,
                 disk,
                 listener,

@@ -94,7 +94,8 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
         try {
             DatagramCodec.Datagram datagram = codec.decode(ByteBufUtil.getBytes(packet.content()));
             WireVersion.checkDatagram(network.localProcess(), datagram.level(), datagram.stamp());
-            Sender sender = new ReplyingSender(datagram.stamp(), reply -> sendBytes(source, encodeDatagram(reply)));
+            Sender sender = new ReplyingSender(
+                    datagram.stamp(), datagram.level(), reply -> sendBytes(source, encodeDatagram(reply)));
             dispatcher.reportSender(sender);
             dispatcher.dispatch(sender, datagram.type(), datagram.body());
             recordSource(datagram.stamp(), source);

@@ -1,5 +1,6 @@
 package dev.tessaline.server.transport;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Message;
 import dev.tessaline.core.messaging.MessageDispatcher;
 import dev.tessaline.core.messaging.ProcessStamp;
@@ -15,9 +16,9 @@ import java.util.zip.CRC32C;
  * The frames of a peer connection. A frame holds the messages of one loop turn; one without messages acknowledges
  * receipt.
  *
- * <pre>length:4 crc32c:4 ProcessStamp (type:1 bodyLength:4 body)*</pre>
+ * <pre>length:4 crc32c:4 ProcessStamp (255:1 featureLevel:1)? (type:1 bodyLength:4 body)*</pre>
  *
- * The length and the checksum each cover all bytes after themselves.
+ * The length and the checksum each cover all bytes after themselves. The level is present from level 5 on.
  */
 final class FrameCodec {
     /** A frame takes no further message once it has this size. */
@@ -26,12 +27,19 @@ final class FrameCodec {
     static final int MAX_FRAME_BYTES = Transport.MAX_MESSAGE_BYTES + 2 * TARGET_FRAME_BYTES;
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
+    /** No message has this type. */
+    private static final int LEVEL_MARKER = 255;
+
     private FrameCodec() {}
 
-    static void beginFrame(WireWriter frame, ProcessStamp stamp) {
+    static void beginFrame(WireWriter frame, ProcessStamp stamp, FeatureLevel level) {
         frame.truncate(0);
         frame.writeLong(0);
         stamp.encode(frame);
+        if (level.isAtLeast(FeatureLevel.LEVEL_5)) {
+            frame.writeByte(LEVEL_MARKER);
+            level.encode(frame);
+        }
     }
 
     static void appendMessage(WireWriter frame, Message message) {
@@ -54,7 +62,14 @@ final class FrameCodec {
         if (reader.readInt() != computeChecksum(bytes, length)) {
             throw new WireFormatException("checksum mismatch in a frame of %d bytes".formatted(length));
         }
-        Sender sender = new ReplyingSender(ProcessStamp.decode(reader), replyPath);
+        ProcessStamp stamp = ProcessStamp.decode(reader);
+        FeatureLevel level = FeatureLevel.LEVEL_4;
+        if (reader.getRemainingBytes() > 0
+                && Byte.toUnsignedInt(bytes[length - reader.getRemainingBytes()]) == LEVEL_MARKER) {
+            reader.skip(1);
+            level = FeatureLevel.decode(reader);
+        }
+        Sender sender = new ReplyingSender(stamp, level, replyPath);
         dispatcher.reportSender(sender);
         int messageCount = 0;
         for (; reader.getRemainingBytes() > 0; messageCount++) {

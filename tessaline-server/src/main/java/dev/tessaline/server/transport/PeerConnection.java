@@ -1,5 +1,6 @@
 package dev.tessaline.server.transport;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.Message;
 import dev.tessaline.core.ring.NodeAddress;
@@ -51,6 +52,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private final Consumer<Message> replyPath = this::send;
     private final Queue<ByteBuf> unsentFrames = new ArrayDeque<>(2);
     private @Nullable WireWriter openFrame;
+    private FeatureLevel openFrameLevel = FeatureLevel.LATEST;
     private @Nullable Channel channel;
     private @Nullable Target target;
     private @Nullable Long peerProcessId;
@@ -129,6 +131,10 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         if (closed) {
             return;
         }
+        if (openFrame != null && openFrameLevel != network.localProcess().getFeatureLevel()) {
+            // The message may have a format of the raised level, which the open frame does not announce.
+            finishFrame(openFrame);
+        }
         WireWriter frame = openFrame;
         if (frame == null) {
             // Large frames have a budget of their own, so they do not displace small messages.
@@ -152,7 +158,8 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private WireWriter beginFrame() {
         WireWriter frame = pool.acquireFrame(this);
-        FrameCodec.beginFrame(frame, network.localProcess().createStamp());
+        openFrameLevel = network.localProcess().getFeatureLevel();
+        FrameCodec.beginFrame(frame, network.localProcess().createStamp(), openFrameLevel);
         acknowledgementDue = false;
         openFrame = frame;
         return frame;

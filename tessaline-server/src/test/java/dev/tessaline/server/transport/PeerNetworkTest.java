@@ -3,7 +3,10 @@ package dev.tessaline.server.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.messaging.MessageDispatcher;
+import dev.tessaline.core.messaging.Transport;
 import dev.tessaline.core.ring.NodeAddress;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -13,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -48,6 +52,36 @@ class PeerNetworkTest {
     void deliversRequestAndReply(Lane lane) throws InterruptedException {
         client.send(lane, server.address, "request");
 
+        assertThat(server.takeText()).isEqualTo("request");
+        assertThat(client.takeText()).isEqualTo("reply to 7");
+    }
+
+    /** The sender raises its level between two messages of one turn, which would otherwise share a frame. */
+    @ParameterizedTest
+    @EnumSource(names = {"CONTROL", "BULK", "DATA"})
+    void defersMessagesOfAHigherLevelUntilThatIsActive(Lane lane) throws InterruptedException {
+        peers.forEach(peer -> peer.process.setFeatureLevel(FeatureLevel.LEVEL_4));
+        MessageDispatcher dispatcher = server.getEndpoint(lane).dispatcher();
+        CompletableFuture.runAsync(
+                        () -> dispatcher.deferHigherLevels(level -> server.received.add("saw " + level)),
+                        server.getLoop(lane))
+                .join();
+
+        client.getLoop(lane).execute(() -> {
+            Transport transport = client.getEndpoint(lane).transport();
+            transport.send(lane, server.address, new TextMessage("before the raise"));
+            client.process.setFeatureLevel(FeatureLevel.LEVEL_5);
+            transport.send(lane, server.address, new TextMessage("request"));
+        });
+
+        assertThat(server.takeText()).isEqualTo("before the raise");
+        assertThat(server.takeText()).isEqualTo("saw LEVEL_5");
+        server.getLoop(lane).execute(() -> {
+            server.received.add("raised");
+            server.process.setFeatureLevel(FeatureLevel.LEVEL_5);
+            dispatcher.dispatchDeferredMessages();
+        });
+        assertThat(server.takeText()).isEqualTo("raised");
         assertThat(server.takeText()).isEqualTo("request");
         assertThat(client.takeText()).isEqualTo("reply to 7");
     }

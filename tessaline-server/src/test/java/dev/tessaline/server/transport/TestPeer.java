@@ -26,13 +26,14 @@ final class TestPeer implements AutoCloseable, Metrics {
     final Semaphore rejections = new Semaphore(0);
     final Semaphore drops = new Semaphore(0);
     final NodeAddress address;
+    final LocalProcess process;
     private final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
     private final EventLoops loops = new EventLoops(2, fatalErrors::add);
     private final PeerNetwork network;
 
     TestPeer(int peerPort, long clusterId, String secret) throws IOException {
         address = new NodeAddress("localhost", peerPort - 1000);
-        LocalProcess process = new LocalProcess(peerPort, () -> 0);
+        process = new LocalProcess(peerPort, () -> 0);
         process.setIdentity(clusterId, new NodeId(peerPort), 1);
         InetSocketAddress listenAddress = new InetSocketAddress(InetAddress.getLoopbackAddress(), peerPort);
         network = new PeerNetwork(
@@ -66,9 +67,12 @@ final class TestPeer implements AutoCloseable, Metrics {
         return lane == Lane.DATA ? loops.getDataLoops().get(1) : loops.getControlLoop();
     }
 
+    PeerNetwork.Endpoint getEndpoint(Lane lane) {
+        return lane == Lane.DATA ? network.getDataEndpoint(1) : network.getControlEndpoint();
+    }
+
     void send(Lane lane, NodeAddress destination, String text) {
-        PeerNetwork.Endpoint endpoint = lane == Lane.DATA ? network.getDataEndpoint(1) : network.getControlEndpoint();
-        getLoop(lane).execute(() -> endpoint.transport().send(lane, destination, new TextMessage(text)));
+        getLoop(lane).execute(() -> getEndpoint(lane).transport().send(lane, destination, new TextMessage(text)));
     }
 
     String takeText() throws InterruptedException {

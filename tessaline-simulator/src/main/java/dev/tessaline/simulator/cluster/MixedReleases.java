@@ -3,6 +3,7 @@ package dev.tessaline.simulator.cluster;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.TokenScheme;
+import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.simulator.check.Check;
 import dev.tessaline.simulator.check.CheckFailure;
@@ -18,7 +19,8 @@ import java.util.Set;
  * Models a cluster that runs release 0.6.0 and is being upgraded. An old process runs the present code at that
  * release's feature level, and neither sends nor receives the message types that were added since.
  *
- * <p>It checks that the level does not rise before every founder has been upgraded.
+ * <p>It checks that the level does not rise before every founder has been upgraded, and that no node stores an extension
+ * before its level has risen.
  */
 public final class MixedReleases implements NodeObserver {
     public static final FeatureLevel OLD_LEVEL = FeatureLevel.LEVEL_4;
@@ -75,6 +77,15 @@ public final class MixedReleases implements NodeObserver {
                         Check.FEATURE_LEVEL,
                         "%s raised the feature level before member %s was upgraded".formatted(node, founder));
             }
+        }
+    }
+
+    @Override
+    public void onRecordStored(SimulatedNode node, KeyedValue record) {
+        if (!record.value().extension().isNone()
+                && node.isRunning()
+                && !node.getHost().getProcess().getLocalProcess().isActive(FeatureLevel.LEVEL_5)) {
+            throw new CheckFailure(Check.FEATURE_LEVEL, "%s stored %s below level 5".formatted(node, record));
         }
     }
 

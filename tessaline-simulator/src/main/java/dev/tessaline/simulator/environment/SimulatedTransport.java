@@ -59,7 +59,7 @@ public final class SimulatedTransport implements Transport {
         if (receiver != null
                 && isWireVersionAccepted(
                         packet.lane(), level, receiver.transport().process.getLocalProcess())) {
-            receiver.eventLoop().deliverEvent(new Delivery(packet, this, receiver));
+            receiver.eventLoop().deliverEvent(new Delivery(packet, level, this, receiver));
         }
     }
 
@@ -74,7 +74,7 @@ public final class SimulatedTransport implements Transport {
         return process.getLoops().get(loopIndex);
     }
 
-    private record Delivery(Packet packet, SimulatedTransport origin, SimulatedLoop receiver)
+    private record Delivery(Packet packet, FeatureLevel level, SimulatedTransport origin, SimulatedLoop receiver)
             implements Sender, Runnable {
         @Override
         public void run() {
@@ -85,6 +85,11 @@ public final class SimulatedTransport implements Transport {
         @Override
         public ProcessStamp getStamp() {
             return packet.stamp();
+        }
+
+        @Override
+        public FeatureLevel getFeatureLevel() {
+            return level;
         }
 
         @Override

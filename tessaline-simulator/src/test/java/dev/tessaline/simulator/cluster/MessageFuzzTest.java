@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.Message;
 import dev.tessaline.core.messaging.MessageDispatcher;
@@ -118,6 +119,11 @@ class MessageFuzzTest {
     }
 
     private record DiscardingSender(ProcessStamp stamp) implements Sender {
+        @Override
+        public FeatureLevel getFeatureLevel() {
+            return FeatureLevel.OLDEST_SERVED;
+        }
+
         @Override
         public ProcessStamp getStamp() {
             return stamp;

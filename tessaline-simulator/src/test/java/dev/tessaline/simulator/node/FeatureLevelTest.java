@@ -4,13 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.node.status.ProblemFinder;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.TokenScheme;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.simulator.cluster.MixedReleases;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.disk.DiskImage;
+import dev.tessaline.simulator.disk.SimulatedDisk;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -148,6 +157,141 @@ class FeatureLevelTest {
         cluster.runUntil("b2 is a member", joiner::isMember);
 
         assertThat(getLevel(joiner)).isEqualTo(FeatureLevel.LATEST);
+    }
+
+    @Test
+    void memberStoresNothingOfARaisedPeerBeforeItsOwnLevelIsDurable() {
+        SimulatedNode lateNode = raiseLevelExceptAt("c1");
+        List<FeatureLevel> levelsAtStores = new ArrayList<>();
+        cluster.getNodes().addObserver(new NodeObserver() {
+            @Override
+            public void onRecordStored(SimulatedNode node, KeyedValue record) {
+                if (node.equals(lateNode)) {
+                    levelsAtStores.add(getLevel(node));
+                }
+            }
+        });
+        cluster.getNode("b1").crash();
+        lateNode.getDisk().setLatency(Duration.ofMillis(50));
+        cluster.getNetwork().heal();
+        cluster.getNetwork().partition(List.of(lateNode.getHost()), Set.of(Lane.DATAGRAM, Lane.CONTROL, Lane.BULK));
+
+        assertThat(cluster.set("a1", "vehicle").isSuccessful()).isTrue();
+
+        assertThat(levelsAtStores).containsOnly(FeatureLevel.LEVEL_5);
+    }
+
+    @Test
+    void coordinatorRaisesItsLevelBeforeItUsesTheReplyOfARaisedPeer() {
+        SimulatedNode lateNode = raiseLevelExceptAt("c1");
+        cluster.getNetwork().heal();
+        cluster.getNetwork().partition(List.of(lateNode.getHost()), Set.of(Lane.DATAGRAM, Lane.CONTROL, Lane.BULK));
+
+        assertThat(cluster.get("c1", "vehicle").isSuccessful()).isTrue();
+
+        assertThat(getLevel(lateNode)).isEqualTo(FeatureLevel.LEVEL_5);
+    }
+
+    @Test
+    void memberThatCannotStoreTheLevelDoesNotVoteForARaisedPeer() {
+        SimulatedNode lateNode = raiseLevelExceptAt("c1");
+        lateNode.getDisk().setFull(true);
+        cluster.getNode("b1").crash();
+        cluster.getNetwork().heal();
+        assertThat(cluster.get("a1", "vehicle").isSuccessful()).isFalse();
+
+        lateNode.getDisk().setFull(false);
+        cluster.runFor(SEVERAL_POLLS);
+
+        assertThat(cluster.get("a1", "vehicle").isSuccessful()).isTrue();
+    }
+
+    @Test
+    void directoryFromBeforeTheRaiseIsRaisedBeforeItCatchesUp() {
+        SimulatedNode node = cluster.getNode("c1");
+        DiskImage oldDirectory = node.getDisk().getImage().copy();
+        upgradeNodes("a1", "b1", "c1", "a2");
+        cluster.runFor(SEVERAL_POLLS);
+        cluster.set("a1", "vehicle");
+        List<FeatureLevel> levelsAtStores = new ArrayList<>();
+        node.restartWithDisk(disk -> disk.restoreCopy(oldDirectory));
+        cluster.getNodes().addObserver(new NodeObserver() {
+            @Override
+            public void onRecordStored(SimulatedNode storingNode, KeyedValue record) {
+                levelsAtStores.add(getLevel(storingNode));
+            }
+        });
+
+        cluster.awaitSettled();
+
+        assertThat(levelsAtStores).containsOnly(FeatureLevel.LEVEL_5);
+        cluster.verifyFinalState();
+    }
+
+    @Test
+    void newClusterHasBeenAtLevel5FromTheStartAlsoForLaterMembers() {
+        SimulatedCluster newCluster = SimulatedCluster.create(1, 3);
+        newCluster.join("a2");
+        newCluster.getNode("b1").restartWithDisk(SimulatedDisk::wipe);
+        newCluster.awaitSettled();
+
+        assertThat(getLevel5Starts(newCluster)).hasSize(4).containsOnly(OptionalLong.of(0));
+    }
+
+    @Test
+    void startOfLevel5FollowsTheRaiseOfTheLastMember() {
+        SimulatedNode lateNode = raiseLevelExceptAt("c1");
+        cluster.runFor(SEVERAL_POLLS);
+        assertThat(getLevel5Starts(cluster)).containsOnly(OptionalLong.empty());
+
+        cluster.getNetwork().heal();
+        cluster.runUntil("c1 is at level 5", () -> getLevel(lateNode) == FeatureLevel.LEVEL_5);
+        long raiseMicros = lateNode.getHost().getWallTimeMicros();
+        cluster.runFor(SEVERAL_POLLS);
+
+        assertThat(getLevel5Starts(cluster))
+                .hasSize(4)
+                .allSatisfy(start -> assertThat(start.orElseThrow())
+                        .isBetween(raiseMicros + ClusterClock.MAX_WRITER_SKEW_MICROS, raiseMicros + 10_000_000));
+    }
+
+    @Test
+    void startOfLevel5IsKeptByARestartAndLearnedByBlankNodesWhileAMemberIsDown() {
+        upgradeNodes("a1", "b1", "c1", "a2");
+        cluster.runFor(SEVERAL_POLLS);
+        List<OptionalLong> starts = getLevel5Starts(cluster);
+        assertThat(starts).doesNotContain(OptionalLong.empty());
+
+        cluster.getNodes().getRunningMembers().forEach(SimulatedNode::crash);
+        Stream.of("a1", "b1", "c1").forEach(name -> cluster.getNode(name).start());
+        cluster.runFor(SEVERAL_POLLS);
+        cluster.getNode("a1").restartWithDisk(SimulatedDisk::wipe);
+        cluster.join("b2");
+        cluster.runFor(SEVERAL_POLLS);
+
+        assertThat(getLevel5Starts(cluster)).hasSize(4).isSubsetOf(starts);
+    }
+
+    /** Upgrades every node, and isolates the named one once it has let the others raise their level. */
+    private SimulatedNode raiseLevelExceptAt(String name) {
+        SimulatedNode lateNode = cluster.getNode(name);
+        cluster.getNetwork().drop(packet -> packet.type() == GET_LEVELS_TYPE);
+        upgradeNodes("a1", "b1", "c1", "a2");
+        cluster.getNetwork().heal();
+        cluster.getNetwork()
+                .drop(packet -> packet.destination().equals(lateNode.getHost())
+                        && (packet.source().getProcess().getLocalProcess().isActive(FeatureLevel.LEVEL_5)
+                                || (packet.isReply() && packet.requestType() == GET_LEVELS_TYPE)));
+        cluster.runUntil(
+                "three nodes are at level 5", () -> Collections.frequency(getLevels(), FeatureLevel.LEVEL_5) == 3);
+        assertThat(getLevel(lateNode)).isEqualTo(FeatureLevel.LEVEL_4);
+        return lateNode;
+    }
+
+    private static List<OptionalLong> getLevel5Starts(SimulatedCluster target) {
+        return target.getNodes().getRunningMembers().stream()
+                .map(node -> node.getHost().getProcess().getLocalProcess().getLevel5StartMicros())
+                .toList();
     }
 
     private void upgradeNodes(String... names) {

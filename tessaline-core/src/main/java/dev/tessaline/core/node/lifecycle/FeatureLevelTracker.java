@@ -5,6 +5,9 @@ import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.RpcMethod;
 import dev.tessaline.core.node.context.ControlContext;
+import dev.tessaline.core.node.context.LoopContext;
+import dev.tessaline.core.node.context.NodeServices;
+import dev.tessaline.core.ownership.persistence.StartMode;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
@@ -20,8 +23,8 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Raises this node's feature level to the highest one that one poll finds every member to support, or any member to have
- * activated. Confined to the control loop.
+ * Raises this node's feature level once one poll finds every member to support a higher one, or a message shows that a
+ * member has activated one. Confined to the control loop.
  *
  * <p>A silent member may run an earlier release, so it blocks the raise until it answers or departs. A
  * departed one blocks it while it answers, because it still serves clients and must learn that its peers know of the departure.
@@ -40,6 +43,15 @@ public final class FeatureLevelTracker {
     private final ControlContext context;
     private final LocalProcess localProcess;
     private final ClusterView view;
+    private final LoopContext controlLoop;
+    private final List<LoopContext> dataLoops;
+    private final Level5StartTracker level5Start;
+
+    /** The highest level that the cluster is known to have. */
+    private int requiredNumber;
+
+    private boolean started;
+    private boolean persisting;
 
     /** The fields are numbers, because a later release names levels that this one does not know. */
     private record Levels(int activeNumber, int supportedNumber) implements Encodable {
@@ -63,10 +75,13 @@ public final class FeatureLevelTracker {
     }
 
     /** Adds and returns the level at which {@code process} starts as a member. */
-    static FeatureLevel addStartLevel(MetadataBatch batch, LocalProcess process) {
+    static FeatureLevel addStartLevel(MetadataBatch batch, LocalProcess process, StartMode mode) {
         FeatureLevel level =
                 process.isActive(FeatureLevel.OLDEST_SERVED) ? process.getFeatureLevel() : FeatureLevel.OLDEST_SERVED;
         addLevel(batch, level);
+        if (mode == StartMode.FOUNDER && level.isAtLeast(FeatureLevel.LEVEL_5)) {
+            Level5StartTracker.addGenesis(batch);
+        }
         return level;
     }
 
@@ -76,10 +91,16 @@ public final class FeatureLevelTracker {
         batch.setFeatureLevel(level);
     }
 
-    FeatureLevelTracker(ControlContext context, ClusterView view) {
+    /** Must be constructed before any message can arrive. */
+    public FeatureLevelTracker(
+            ControlContext context, NodeServices services, LoopContext controlLoop, List<LoopContext> dataLoops) {
         this.context = context;
         this.localProcess = context.localProcess();
-        this.view = view;
+        this.view = services.getMembership();
+        this.controlLoop = controlLoop;
+        this.dataLoops = dataLoops;
+        this.level5Start = new Level5StartTracker(context, view, services.getClusterTime());
+        dataLoops.forEach(this::deferHigherLevels);
     }
 
     /** Starts once the process is a member. */
@@ -87,13 +108,24 @@ public final class FeatureLevelTracker {
         context.rpc()
                 .register(
                         GET_LEVELS, (_, _, reply) -> reply.accept(new Levels(getActiveNumber(), getSupportedNumber())));
-        pollUnlessAtSupportedLevel();
+        // Until now, the control loop needed the replies of members at any level, and stored nothing of them.
+        deferHigherLevels(controlLoop);
+        started = true;
+        applyActiveLevel();
+        pollAllPeers();
     }
 
-    private void pollUnlessAtSupportedLevel() {
-        if (!localProcess.isActive(localProcess.getSupportedLevel())) {
-            pollAllPeers();
+    private void deferHigherLevels(LoopContext loop) {
+        loop.dispatcher().deferHigherLevels(level -> context.getLoop().execute(() -> raiseLevel(level.getNumber())));
+    }
+
+    private void applyActiveLevel() {
+        if (localProcess.isActive(FeatureLevel.LEVEL_5)) {
+            level5Start.start();
         }
+        controlLoop.dispatcher().dispatchDeferredMessages();
+        dataLoops.forEach(loop -> loop.environment().loop().execute(loop.dispatcher()::dispatchDeferredMessages));
+        raiseLevel(requiredNumber);
     }
 
     private void pollAllPeers() {
@@ -103,11 +135,8 @@ public final class FeatureLevelTracker {
                     .filter(peer -> isBlocking(replies, peer.id()))
                     .toList();
             if (blockers.isEmpty()) {
-                raiseLevel(replies.values().stream()
-                        .mapToInt(Levels::supportedNumber)
-                        .filter(number -> number > getActiveNumber())
-                        .min()
-                        .orElse(getSupportedNumber()));
+                // Only one served level is below the supported one, so no member supports one in between.
+                raiseLevel(getSupportedNumber());
             } else {
                 scheduleBlockerPoll(drawMember(blockers).id());
             }
@@ -133,30 +162,28 @@ public final class FeatureLevelTracker {
         });
     }
 
-    /** Raises the level if one of {@code peers} has; otherwise passes their replies to {@code onReplies}. */
+    /** Ends the polls once the supported level is active, as it is after the reply of any peer that has raised it. */
     private void pollPeers(List<Member> peers, Consumer<Map<NodeId, Levels>> onReplies) {
-        context.createPoll(GET_LEVELS, POLL_TIMEOUT).collectReplies(peers, Empty.INSTANCE, replies -> {
-            int highestNumber = replies.values().stream()
-                    .mapToInt(Levels::activeNumber)
-                    .max()
-                    .orElse(0);
-            if (highestNumber > getActiveNumber()) {
-                raiseLevel(highestNumber);
-            } else {
-                onReplies.accept(replies);
-            }
-        });
+        if (getActiveNumber() < getSupportedNumber()) {
+            context.createPoll(GET_LEVELS, POLL_TIMEOUT).collectReplies(peers, Empty.INSTANCE, onReplies);
+        }
     }
 
     private void raiseLevel(int number) {
-        FeatureLevel level = FeatureLevel.fromNumber(Math.min(number, getSupportedNumber()));
+        requiredNumber = Math.max(requiredNumber, number);
+        if (!started || persisting || requiredNumber <= getActiveNumber()) {
+            return;
+        }
+        persisting = true;
+        FeatureLevel level = FeatureLevel.fromNumber(requiredNumber);
         MetadataBatch batch = new MetadataBatch();
         addLevel(batch, level);
         context.persist(batch, () -> {
             localProcess.setFeatureLevel(level);
             context.getLog()
                     .info("every member supports feature level %d, which is now active".formatted(level.getNumber()));
-            pollUnlessAtSupportedLevel();
+            persisting = false;
+            applyActiveLevel();
         });
     }
 

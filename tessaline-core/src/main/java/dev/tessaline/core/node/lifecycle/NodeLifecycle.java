@@ -47,6 +47,7 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
     private final ControlContext context;
     private final NodeServices services;
     private final MembershipService membership;
+    private final FeatureLevelTracker featureLevels;
     private final PeerProgressTable peerProgress;
     private final DiskAssessment assessment;
     private final NodeListener listener;
@@ -61,6 +62,7 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
     public NodeLifecycle(
             ControlContext context,
             NodeServices services,
+            FeatureLevelTracker featureLevels,
             PeerProgressTable peerProgress,
             DiskInspection disk,
             NodeListener listener,
@@ -68,6 +70,7 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
         this.context = context;
         this.services = services;
         this.membership = services.getMembership();
+        this.featureLevels = featureLevels;
         this.peerProgress = peerProgress;
         this.listener = listener;
         this.identity = IdentityRecord.load(context.metadata());
@@ -231,7 +234,7 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
     private void persistAndStart(ClusterRoster roster, Member local, StartMode mode, boolean relocated) {
         IdentityRecord record = new IdentityRecord(roster.cluster(), local, mode);
         MetadataBatch batch = record.createBatch();
-        FeatureLevel level = FeatureLevelTracker.addStartLevel(batch, context.localProcess());
+        FeatureLevel level = FeatureLevelTracker.addStartLevel(batch, context.localProcess(), mode);
         join.getNameCheck().addName(batch);
         boolean restarted = identity != null;
         if (!restarted) {
@@ -265,7 +268,7 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
                         watchOtherProcesses(duplicates);
                     }));
             membership.addListener(this::stopIfDeparted);
-            new FeatureLevelTracker(context, membership).start();
+            featureLevels.start();
             if (restarted) {
                 join.resumeInvitations(membership);
             }
