@@ -77,7 +77,8 @@ public final class DiskImage {
             return false;
         }
         records.put(record.key(), merged);
-        changeLog.appendChange(new KeyedValue(record.key(), merged));
+        // A store may log a prepare without the record that keeps its promise.
+        changeLog.appendChange(record.value().isPlaceholder() ? record : new KeyedValue(record.key(), merged));
         return true;
     }
 
@@ -93,6 +94,7 @@ public final class DiskImage {
     void purgeRecord(RecordHeader header) {
         VersionedValue present = records.get(header.key());
         if (present != null
+                && !present.hasOpenPromise()
                 && !new KeyedValue(header.key(), present).getHeader().supersedes(header)) {
             records.remove(header.key());
             changeLog.advancePosition();

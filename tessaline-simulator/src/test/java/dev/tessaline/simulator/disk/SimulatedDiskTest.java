@@ -77,6 +77,25 @@ class SimulatedDiskTest {
         assertThat(readChanges(store, cursor)).isNull();
     }
 
+    @Test
+    void purgeErasesAClosedPromiseButNoOpenOne() {
+        RecordStore store = openStore();
+        var version = new Version(5, 1);
+        List<RecordHeader> headers = new ArrayList<>();
+        for (int promiseMicros : new int[] {5, 6}) {
+            var tombstone = new KeyedValue(Key.of("promise" + promiseMicros), VersionedValue.createTombstone(version));
+            disk.mergeRecord(tombstone);
+            disk.mergeRecord(
+                    new KeyedValue(tombstone.key(), VersionedValue.createPlaceholder(new Version(promiseMicros, 1))));
+            headers.add(tombstone.getHeader());
+        }
+
+        store.purge(headers, _ -> {});
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(disk.getImage().getRecords()).containsOnlyKeys(Key.of("promise6"));
+    }
+
     private RecordStore openStore() {
         return host.startProcess(0).getControlLoop().store();
     }
