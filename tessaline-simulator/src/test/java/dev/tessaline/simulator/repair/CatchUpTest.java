@@ -4,7 +4,6 @@ import static dev.tessaline.simulator.repair.RepairOnlyCluster.createState;
 import static dev.tessaline.simulator.repair.RepairOnlyCluster.setVotingOwners;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.repair.copy.ChangeFeed;
@@ -114,16 +113,6 @@ class CatchUpTest {
         assertThat(receiver.getRecords()).isEqualTo(source.getRecords());
         assertThat(receiver.getCount("streaming_received_records")).isEqualTo(100);
         assertThat(countReads() - readCount).isLessThan(5 * 100);
-    }
-
-    @Test
-    void missedWritesAreRepairedBelowFeatureLevelThree() {
-        receiver.host.getProcess().getLocalProcess().setFeatureLevel(FeatureLevel.LEVEL_2);
-        cluster.simulation.getNetwork().drop(packet -> packet.type() == CopyProtocol.RESOLVE.type());
-
-        missOneWriteInForty(100);
-
-        assertThat(receiver.getRecords()).isEqualTo(source.getRecords());
     }
 
     @Test

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * marker: UnfinishedRestore [number:varint complete:1 loadedRanges]
  * </pre>
  *
- * Release 0.5.0 ignores the second part, and omits it when a transfer or a command sets the marker again.
+ * A marker of release 0.5.0 or earlier lacks the second part.
  */
 public final class RestoreMarker {
     private static final Duration ACTIVITY_TIMEOUT = Duration.ofSeconds(30);

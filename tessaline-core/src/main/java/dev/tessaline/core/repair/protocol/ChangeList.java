@@ -2,7 +2,6 @@ package dev.tessaline.core.repair.protocol;
 
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.wire.Encodable;
-import dev.tessaline.core.wire.WireFormatException;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
 import java.nio.ByteBuffer;
@@ -13,8 +12,8 @@ import java.util.List;
 /**
  * Entries of a change log, either all with their headers or all without. Nobody modifies the array.
  *
- * <p>Layout: {@code sizeBytes:varint (fingerprint:8 headerBytes:4 header)* fingerprint:8*}, which ends its message. From
- * level 3 on, a list without headers uses only the last part.
+ * <p>Layout: {@code sizeBytes:varint (fingerprint:8 headerBytes:4 header)* fingerprint:8*}, which ends its message. A list
+ * with headers uses only the first part, and a list without headers only the last.
  */
 public final class ChangeList implements Encodable {
     private static final int PREFIX_BYTES = Long.BYTES + Integer.BYTES;
@@ -22,32 +21,27 @@ public final class ChangeList implements Encodable {
 
     private final long[] fingerprints;
     private final List<RecordHeader> headers;
-    private final boolean packed;
 
-    private ChangeList(long[] fingerprints, List<RecordHeader> headers, boolean packed) {
+    private ChangeList(long[] fingerprints, List<RecordHeader> headers) {
         this.fingerprints = fingerprints;
         this.headers = headers;
-        this.packed = packed;
     }
 
     public static ChangeList of(List<RecordHeader> headers) {
         return new ChangeList(
-                headers.stream().mapToLong(RecordHeader::computeFingerprint).toArray(), headers, false);
+                headers.stream().mapToLong(RecordHeader::computeFingerprint).toArray(), headers);
     }
 
     public static ChangeList ofFingerprints(long[] fingerprints) {
-        return new ChangeList(fingerprints, List.of(), true);
-    }
-
-    /** Returns this list in the layout that nodes below level 3 read. */
-    public ChangeList unpack() {
-        return new ChangeList(fingerprints, headers, false);
+        return new ChangeList(fingerprints, List.of());
     }
 
     /** Returns about the encoded size of a list of {@code headers}. */
     public static long estimateBytes(List<RecordHeader> headers) {
         return headers.stream()
-                .mapToLong(header -> TYPICAL_BYTES_WITHOUT_KEY + header.key().getBytes().length)
+                .mapToLong(header -> TYPICAL_BYTES_WITHOUT_KEY
+                        + header.key().getBytes().length
+                        + header.extension().estimateSizeBytes())
                 .sum();
     }
 
@@ -63,20 +57,13 @@ public final class ChangeList implements Encodable {
         }
         long[] fingerprints = new long[entries.getRemainingBytes() / PREFIX_BYTES];
         List<RecordHeader> headers = new ArrayList<>();
-        int count = 0;
         while (entries.getRemainingBytes() > 0) {
             long fingerprint = entries.readLong();
-            int headerBytes = entries.readInt();
-            fingerprints[count++] = fingerprint;
-            if (headerBytes != 0) {
-                headers.add(entries.readSlice(headerBytes).read(RecordHeader::decode));
-            }
+            RecordHeader header = entries.readSlice(entries.readInt()).read(RecordHeader::decode);
+            fingerprints[headers.size()] = fingerprint;
+            headers.add(header);
         }
-        if (!headers.isEmpty() && headers.size() != count) {
-            throw new WireFormatException("a change list must omit all of its headers or none");
-        }
-        return new ChangeList(
-                count == fingerprints.length ? fingerprints : Arrays.copyOf(fingerprints, count), headers, false);
+        return new ChangeList(Arrays.copyOf(fingerprints, headers.size()), headers);
     }
 
     public long[] getFingerprints() {
@@ -93,7 +80,7 @@ public final class ChangeList implements Encodable {
 
     @Override
     public void encode(WireWriter writer) {
-        if (packed) {
+        if (headers.isEmpty()) {
             writer.writeVarInt(0);
             writer.writeLongs(fingerprints);
             return;
@@ -103,9 +90,7 @@ public final class ChangeList implements Encodable {
             entries.writeLong(fingerprints[index]);
             entries.writeInt(0);
             int startOffset = entries.size();
-            if (!omitsHeaders()) {
-                headers.get(index).encode(entries);
-            }
+            headers.get(index).encode(entries);
             entries.setInt(startOffset - Integer.BYTES, entries.size() - startOffset);
         }
         writer.writeVarInt(entries.size());

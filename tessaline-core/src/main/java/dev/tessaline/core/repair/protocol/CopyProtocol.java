@@ -40,7 +40,7 @@ public final class CopyProtocol {
     public static final RpcMethod<ChangeCheck, ChangeCheckReply> CHECK_CHANGES =
             new RpcMethod<>(117, Lane.DATAGRAM, ChangeCheck::decode, ChangeCheckReply::decode);
 
-    /** Since level 3. The reply is empty if the source no longer knows all of the writes. */
+    /** The reply is empty if the source no longer knows all of the writes. */
     public static final RpcMethod<ResolveRequest, ChangeList> RESOLVE =
             new RpcMethod<>(125, Lane.BULK, ResolveRequest::decode, ChangeList::decode);
 
@@ -53,8 +53,8 @@ public final class CopyProtocol {
      *
      * @param cursors how far the source has followed the other owners of the ranges that it votes on
      * @param transferring whether the source is busy with a transfer, which background comparisons give way to
-     * @param unfinishedRestore the restore that has yet to load a part of the ranges. It is omitted if null, as it is below level 2.
-     * @param restoreStatus omitted if null, as it is below level 4 and in a cluster that has had no restore
+     * @param unfinishedRestore the restore that has yet to load a part of the ranges. It is omitted if null.
+     * @param restoreStatus omitted if null, as it is in a cluster that has had no restore
      * @param reservationFenceMicros the source's {@link ReservationFence}, omitted if it has none
      */
     public record Description(
@@ -162,16 +162,13 @@ public final class CopyProtocol {
      * Asks for the source's writes after {@code cursor}.
      *
      * @param lagAllowed whether the source may answer from memory and omit the writes of its latest polling interval
-     * @param fingerprintsOnly whether it may then omit the headers. The first release neither sends nor reads this field.
+     * @param fingerprintsOnly whether it may then omit the headers
      */
     public record ChangesRequest(ChangeCursor cursor, RangeSet ranges, boolean lagAllowed, boolean fingerprintsOnly)
             implements Encodable {
         static ChangesRequest decode(WireReader reader) {
             return new ChangesRequest(
-                    ChangeCursor.decode(reader),
-                    RangeSet.decode(reader),
-                    reader.readBoolean(),
-                    reader.getRemainingBytes() > 0 && reader.readBoolean());
+                    ChangeCursor.decode(reader), RangeSet.decode(reader), reader.readBoolean(), reader.readBoolean());
         }
 
         @Override

@@ -6,7 +6,7 @@ import dev.tessaline.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a node knows of its cluster's restores, which are numbered from 1. It is sent from feature level 4.
+ * What a node knows of its cluster's restores, which are numbered from 1.
  *
  * @param endedNumber the latest restore that has finished or was abandoned, or 0
  * @param restore the unfinished one, even if the node has loaded all its ranges

@@ -1,6 +1,5 @@
 package dev.tessaline.core.repair.pull;
 
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.repair.protocol.ChangeList;
 import dev.tessaline.core.repair.protocol.CopyProtocol;
 import dev.tessaline.core.repair.protocol.CopyProtocol.ChangesRequest;
@@ -175,11 +174,9 @@ public final class ChangePull {
             } else if (unknown.length > MAX_UNKNOWN_COUNT_WITHOUT_DELAY
                     && (!delayed || unknown.length < fingerprints.length * 3 / 4)) {
                 session.schedule(ChangeMerger.ARRIVAL_DELAY, () -> checkFingerprints(page, unknown, true));
-            } else if (context.localProcess().isActive(FeatureLevel.LEVEL_3)) {
+            } else {
                 merger.mergeFingerprints(
                         page.start, unknown, () -> finishPage(page), () -> mergeHeaders(page, page.start));
-            } else {
-                mergeHeaders(page, page.start);
             }
         }
 

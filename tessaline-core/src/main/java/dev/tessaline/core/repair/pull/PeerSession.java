@@ -17,7 +17,6 @@ import dev.tessaline.core.repair.protocol.RepairException;
 import dev.tessaline.core.repair.protocol.RestoreStatus;
 import dev.tessaline.core.repair.protocol.ThrottledReply;
 import dev.tessaline.core.repair.protocol.ThrottledRequest;
-import dev.tessaline.core.repair.protocol.UnfinishedRestore;
 import dev.tessaline.core.replication.context.ReplicationSettings;
 import dev.tessaline.core.replication.context.ReservationFence;
 import dev.tessaline.core.ring.IntervalSnapshot;
@@ -147,32 +146,33 @@ public final class PeerSession implements LocalCopy.Writer {
         call(CopyProtocol.DESCRIBE, describedRanges, context.settings().requestTimeout(), description -> {
             RestoreMarker marker = context.copy().getRestoreMarker();
             RestoreStatus status = description.restoreStatus();
-            UnfinishedRestore restore = status == null ? description.unfinishedRestore() : status.restore();
+
             if (status != null) {
                 marker.recordEndedRestore(status.endedNumber());
                 marker.recordStart(status.lastStart());
             }
             Completion onRecorded = failure -> continueIfOpen(failure, () -> inheritFence(description, onReply));
-            if (restore != null && priority == Priority.TRANSFER) {
+            if (status != null && status.restore() != null && priority == Priority.TRANSFER) {
                 // A copy of a partly restored range is partial too, so it must not vote without the marker.
                 // A copy of a loaded range must not purge, or the restore could not be repeated.
-                marker.set(
-                        restore,
-                        status == null ? 0 : status.number(),
-                        description.unfinishedRestore() == null,
-                        onRecorded);
+                marker.set(status.restore(), status.number(), description.unfinishedRestore() == null, onRecorded);
             } else {
                 onRecorded.onComplete(null);
             }
         });
     }
 
-    /** A transfer precedes a vote, which must report every fence that a store quorum of the range has acknowledged. */
+    /**
+     * A transfer precedes a vote, which below level 5 must report every fence that a store quorum of the range has
+     * acknowledged.
+     */
     private void inheritFence(CopyProtocol.Description description, Consumer<CopyProtocol.Description> onDurable) {
         context.copy()
                 .getReservationFence()
                 .inheritFence(
-                        priority == Priority.TRANSFER ? computeFenceMicros(description) : ReservationFence.NONE,
+                        priority == Priority.TRANSFER && !context.localProcess().isActive(FeatureLevel.LEVEL_5)
+                                ? computeFenceMicros(description)
+                                : ReservationFence.NONE,
                         failure -> continueIfOpen(failure, () -> onDurable.accept(description)));
     }
 
@@ -183,7 +183,7 @@ public final class PeerSession implements LocalCopy.Writer {
                         .anyMatch(state -> state.value().bounds().isUnknown())
                 || Intervals.select(context.copy().getBounds().getSnapshot(), getRanges()).stream()
                         .anyMatch(bounds -> bounds.value().isUnknown());
-        return lostFence && now.isKnown() && context.localProcess().isActive(FeatureLevel.LEVEL_4)
+        return lostFence && now.isKnown()
                 ? Math.max(description.reservationFenceMicros(), now.latestMicros() + LOST_FENCE_LEAD_MICROS)
                 : description.reservationFenceMicros();
     }

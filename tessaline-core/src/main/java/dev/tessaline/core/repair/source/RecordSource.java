@@ -1,7 +1,5 @@
 package dev.tessaline.core.repair.source;
 
-import dev.tessaline.core.messaging.FeatureLevel;
-import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.messaging.RpcMethod;
 import dev.tessaline.core.ownership.descriptor.Entry;
@@ -16,7 +14,6 @@ import dev.tessaline.core.repair.protocol.BlockHashes;
 import dev.tessaline.core.repair.protocol.CopyProtocol;
 import dev.tessaline.core.repair.protocol.CopyProtocol.ChangeCheck;
 import dev.tessaline.core.repair.protocol.CopyProtocol.ChangeCheckReply;
-import dev.tessaline.core.repair.protocol.CopyProtocol.ChangesReply;
 import dev.tessaline.core.repair.protocol.CopyProtocol.Chunk;
 import dev.tessaline.core.repair.protocol.CopyProtocol.ChunkRequest;
 import dev.tessaline.core.repair.protocol.CopyProtocol.CompareReply;
@@ -57,7 +54,7 @@ public final class RecordSource {
     private static final int MAX_WAITING_REQUESTS = 256;
 
     private final Rpc rpc;
-    private final LocalProcess localProcess;
+
     private final LocalCopy copy;
     private final SharedRanges sharedRanges;
     private final BooleanSupplier transferring;
@@ -76,7 +73,7 @@ public final class RecordSource {
             PullContext context, SharedRanges sharedRanges, Throttle sendThrottle, BooleanSupplier transferring) {
         this.settings = context.settings();
         this.rpc = context.peers().rpc();
-        this.localProcess = context.localProcess();
+
         this.copy = context.copy();
         this.rate = context.rate();
         this.sharedRanges = sharedRanges;
@@ -96,9 +93,7 @@ public final class RecordSource {
                 CopyProtocol.READ_CHANGES,
                 (_, request, reply) -> copy.getFeed()
                         .readChanges(
-                                request,
-                                rate.limitChunkBytes(settings.chunkBytes() / 4),
-                                Callback.of(page -> reply.accept(adaptToLevel(page)), _ -> {})));
+                                request, rate.limitChunkBytes(settings.chunkBytes() / 4), Callback.of(reply, _ -> {})));
         rpc.register(
                 CopyProtocol.RESOLVE,
                 (_, request, reply) -> copy.getFeed().resolveFingerprints(request, Callback.of(reply, _ -> {})));
@@ -123,16 +118,8 @@ public final class RecordSource {
                 cursors,
                 transferring.getAsBoolean() || copy.getFeed().isBeforeLastGap(),
                 copy.getRestoreMarker().findUnfinishedRestore(ranges),
-                localProcess.isActive(FeatureLevel.LEVEL_4)
-                        ? copy.getRestoreMarker().findStatus()
-                        : null,
+                copy.getRestoreMarker().findStatus(),
                 copy.getReservationFence().getMicros());
-    }
-
-    private ChangesReply adaptToLevel(ChangesReply page) {
-        return localProcess.isActive(FeatureLevel.LEVEL_3)
-                ? page
-                : new ChangesReply(page.next(), page.complete(), page.changes().unpack());
     }
 
     private ChangeCheckReply answerChangeCheck(NodeId peer, ChangeCheck check) {

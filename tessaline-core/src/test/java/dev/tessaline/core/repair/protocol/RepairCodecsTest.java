@@ -134,23 +134,6 @@ class RepairCodecsTest {
     }
 
     @Test
-    void aChangesRequestOfTheFirstReleaseAsksForHeaders() {
-        byte[] bytes = new CopyProtocol.ChangesRequest(CURSOR, RangeSet.ALL, true, true).toBytes();
-
-        assertThat(CopyProtocol.ChangesRequest.decode(new WireReader(bytes, 0, bytes.length - 1)))
-                .isEqualTo(new CopyProtocol.ChangesRequest(CURSOR, RangeSet.ALL, true, false));
-    }
-
-    @Test
-    void anUnpackedListHasAnEmptyHeaderAfterEachFingerprint() {
-        byte[] expected = {12, 0, 0, 0, 0, 0, 0, 0, 7, 0, 0, 0, 0};
-
-        assertThat(ChangeList.ofFingerprints(new long[] {7}).unpack().toBytes()).isEqualTo(expected);
-        assertThat(ChangeList.decode(new WireReader(expected)).getFingerprints())
-                .containsExactly(7);
-    }
-
-    @Test
     void aPurgeRequestCannotNameALiveValue() {
         assertThatThrownBy(() ->
                         new PurgeProtocol.Request(PurgeProtocol.Step.PURGE, 8, RangeSet.ALL, 3, createBatch(VALUE)))
