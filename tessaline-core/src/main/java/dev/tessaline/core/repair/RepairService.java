@@ -12,6 +12,8 @@ import dev.tessaline.core.repair.pacing.Throttle;
 import dev.tessaline.core.repair.persistence.RestoreMarker;
 import dev.tessaline.core.repair.protocol.PeerRpc;
 import dev.tessaline.core.repair.pull.PullContext;
+import dev.tessaline.core.repair.purge.HiddenRecordEraser;
+import dev.tessaline.core.repair.purge.PromiseCloser;
 import dev.tessaline.core.repair.purge.PurgeContext;
 import dev.tessaline.core.repair.purge.PurgeParticipant;
 import dev.tessaline.core.repair.purge.TombstoneSweeper;
@@ -48,6 +50,7 @@ public final class RepairService {
     private final SharedRanges sharedRanges;
     private final TransferManager transfers;
     private final RestoreMarker restoreMarker;
+    private final HiddenRecordEraser hiddenRecordEraser;
 
     /** The storage of the node, as its control loop sees it. */
     public record Storage(RecordStore records, MetadataStore metadata, DataPlaneBarrier barrier, DiskInspection disk) {}
@@ -69,7 +72,8 @@ public final class RepairService {
         this.barrier = storage.barrier;
         this.localProcess = localProcess;
         this.peers = new PeerRpc(rpc, cluster);
-        this.copy = new LocalCopy(settings, environment, storage.records, storage.metadata, publishedRanges);
+        this.copy =
+                new LocalCopy(settings, environment, localProcess, storage.records, storage.metadata, publishedRanges);
         copy.forgetUnreliableState(storage.disk);
         RepairSettings.Streaming streaming = settings.streaming();
         this.rate = new StreamingRate(environment, requestHealth, streaming.bytesPerSecond());
@@ -78,10 +82,11 @@ public final class RepairService {
         this.sharedRanges = new SharedRanges(localProcess, publishedRanges);
         this.transfers = new TransferManager(pulls, sendThrottle);
         this.restoreMarker = copy.getRestoreMarker();
+        this.hiddenRecordEraser = new HiddenRecordEraser(pulls, settings.purging(), storage.metadata);
     }
 
-    /** Starts to serve peers, to follow them, and to purge. */
-    public void start() {
+    /** Starts to serve peers, to follow them, and to purge. {@code keyReader} closes abandoned promises. */
+    public void start(PromiseCloser.KeyReader keyReader) {
         if (restoreMarker.getBackupId() != null) {
             restoreMarker.recordActivity();
             // The previous process may have stopped between a commit and its gap.
@@ -102,7 +107,9 @@ public final class RepairService {
         new PurgeParticipant(purging, barrier, restoreMarker).registerHandler();
         copy.getFeed().detectEmptyStore();
         new ContinuousRepair(pulls, settings.polling().interval(), sharedRanges, this::isCopyingRanges).start();
-        TombstoneSweeper.startSweepers(purging, localProcess);
+        TombstoneSweeper.startSweepers(
+                purging, localProcess, new PromiseCloser(environment, keyReader), copy::isObsolete);
+        hiddenRecordEraser.start();
         metrics.registerGauge(
                 "streaming_limit_bytes_per_second",
                 "The streaming rate that client latency allows",

@@ -2,6 +2,7 @@ package dev.tessaline.simulator.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
@@ -10,6 +11,7 @@ import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ownership.transfer.RangeTransfer;
 import dev.tessaline.core.repair.RepairService;
+import dev.tessaline.core.repair.purge.PromiseCloser;
 import dev.tessaline.core.repair.settings.RepairSettings;
 import dev.tessaline.core.replication.context.RequestHealth;
 import dev.tessaline.core.ring.IntervalMap;
@@ -28,6 +30,7 @@ import dev.tessaline.simulator.environment.SimulatedLoop;
 import dev.tessaline.simulator.environment.SimulatedProcess;
 import dev.tessaline.simulator.environment.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.function.BooleanSupplier;
@@ -46,6 +49,8 @@ final class RepairOnlyCluster {
     final Simulation simulation;
     private final RepairSettings settings;
     private final TestClusterView view = new TestClusterView(0);
+    private final List<Replica> allReplicas = new ArrayList<>();
+    private FeatureLevel featureLevel = FeatureLevel.LATEST;
     private long writeCount;
 
     RepairOnlyCluster(long seed, RepairSettings settings) {
@@ -60,6 +65,9 @@ final class RepairOnlyCluster {
         private final IntervalMap<ReplicaState> states = new IntervalMap<>(ReplicaState.NONE);
         private PublishedRanges publishedRanges = new PublishedRanges();
         final RequestHealth requestHealth = new RequestHealth();
+        /** Stands for the coordinator. By default each read succeeds and changes nothing. */
+        PromiseCloser.KeyReader keyReader = (_, completion) -> completion.onComplete(null);
+
         RepairService service = startProcess();
 
         void setState(TokenRange range, ReplicaState state) {
@@ -94,6 +102,7 @@ final class RepairOnlyCluster {
         private RepairService startProcess() {
             SimulatedProcess process = host.startProcess(0);
             process.getLocalProcess().setIdentity(1, id, 1);
+            process.getLocalProcess().setFeatureLevel(featureLevel);
             SimulatedLoop loop = process.getControlLoop();
             publishedRanges = new PublishedRanges();
             publishedRanges.publish(states.createSnapshot(Function.identity()));
@@ -111,7 +120,7 @@ final class RepairOnlyCluster {
                             action -> loop.eventLoop().schedule(Duration.ZERO, action),
                             host.getDisk().inspect()),
                     requestHealth);
-            started.start();
+            started.start((key, completion) -> keyReader.readKey(key, completion));
             return started;
         }
     }
@@ -154,7 +163,15 @@ final class RepairOnlyCluster {
     Replica addReplica() {
         Replica replica = new Replica();
         view.addMember(replica.host.getName(), replica.host.getAddress(), NodeState.NORMAL, 1);
+        allReplicas.add(replica);
         return replica;
+    }
+
+    /** Sets the level of the running processes and of later ones. */
+    void setFeatureLevel(FeatureLevel level) {
+        featureLevel = level;
+        allReplicas.forEach(
+                replica -> replica.host.getProcess().getLocalProcess().setFeatureLevel(level));
     }
 
     static ReplicaState createState(Role role, boolean voting, Replica... owners) {

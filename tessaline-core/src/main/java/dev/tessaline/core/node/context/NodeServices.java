@@ -14,6 +14,7 @@ import dev.tessaline.core.readiness.LoadSampler;
 import dev.tessaline.core.readiness.Readiness;
 import dev.tessaline.core.readiness.SlotReporter;
 import dev.tessaline.core.repair.RepairService;
+import dev.tessaline.core.repair.purge.CoordinatorKeyReader;
 import dev.tessaline.core.replication.Coordinator;
 import dev.tessaline.core.replication.context.ReplicationContext;
 import dev.tessaline.core.replication.context.RequestHealth;
@@ -46,6 +47,7 @@ public final class NodeServices {
     private final Readiness readiness;
     private final SlotReporter slotReporter;
     private final List<Coordinator> coordinators;
+    private final CoordinatorKeyReader keyReader;
     private final BackupService backup;
 
     public NodeServices(ControlContext context, LoopContext control, List<LoopContext> dataLoops, DiskInspection disk) {
@@ -122,6 +124,11 @@ public final class NodeServices {
                 loadSampler);
         coordinators =
                 dataLoops.stream().map(loop -> createCoordinator(context, loop)).toList();
+        keyReader = new CoordinatorKeyReader(
+                environment.loop(),
+                dataLoops.getFirst().environment(),
+                coordinators.getFirst(),
+                settings.replication().requestTimeout());
         List<KeyReplacer> replacers = IntStream.range(0, dataLoops.size())
                 .mapToObj(index -> new KeyReplacer(
                         dataLoops.get(index).environment(),
@@ -152,7 +159,7 @@ public final class NodeServices {
     public void start(Member local, StartMode mode, boolean relocated, Runnable onDurable) {
         membership.start(local, seedSource);
         clusterTime.start();
-        repair.start();
+        repair.start(keyReader);
         ownership.start(
                 local,
                 mode,

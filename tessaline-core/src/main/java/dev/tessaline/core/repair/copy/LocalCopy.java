@@ -2,6 +2,8 @@ package dev.tessaline.core.repair.copy;
 
 import static dev.tessaline.core.runtime.Completions.continueWith;
 
+import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
@@ -16,6 +18,7 @@ import dev.tessaline.core.repair.protocol.PurgeBounds;
 import dev.tessaline.core.repair.protocol.RecordBatch;
 import dev.tessaline.core.repair.protocol.RepairException;
 import dev.tessaline.core.repair.settings.RepairSettings;
+import dev.tessaline.core.replication.ReservationKeys;
 import dev.tessaline.core.replication.context.LoadFence;
 import dev.tessaline.core.replication.context.ReservationFence;
 import dev.tessaline.core.ring.Interval;
@@ -27,6 +30,7 @@ import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.DiskInspection;
+import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.store.RecordHeader;
@@ -40,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Changes the local records together with what describes them: the cursors, the purge bounds and the gaps. */
 public final class LocalCopy {
+    private final LocalProcess localProcess;
     private final RecordStore store;
     private final PurgeBoundsTable bounds;
     private final CursorTable cursors;
@@ -76,9 +81,11 @@ public final class LocalCopy {
     public LocalCopy(
             RepairSettings settings,
             Environment environment,
+            LocalProcess localProcess,
             RecordStore store,
             MetadataStore metadata,
             PublishedRanges publishedRanges) {
+        this.localProcess = localProcess;
         this.store = store;
         this.requestCacheCapacity = Math.max(16_384, settings.streaming().chunkBytes() / 8);
         this.publishedRanges = publishedRanges;
@@ -178,7 +185,15 @@ public final class LocalCopy {
         writers.remove(writer);
     }
 
-    /** Passes the records of {@code batch} that the purged round admits to {@code sink}. A later purge takes effect after that. */
+    /** Returns whether {@code key} is that of a hidden record, and the feature level no longer uses those. */
+    public boolean isObsolete(Key key) {
+        return ReservationKeys.isReservationKey(key) && localProcess.isActive(FeatureLevel.LEVEL_5);
+    }
+
+    /**
+     * Passes the records of {@code batch} that the purged round admits to {@code sink}, apart from obsolete ones. A
+     * later purge takes effect after that.
+     */
     public void mergeRecords(
             RecordBatch batch,
             IntervalSnapshot<PurgeBounds> boundsBeforeRequest,
@@ -187,6 +202,7 @@ public final class LocalCopy {
         receivedBytes.add(batch.getSizeBytes());
         receivedRecords.add(batch.getRecords().size());
         List<KeyedValue> records = batch.selectAdmissibleRecords(bounds);
+        records.removeIf(record -> isObsolete(record.key()));
         if (batch.isOvertakenByPurge(boundsBeforeRequest, bounds.getSnapshot())) {
             // The refused record may be live, and dropping it would move the cursor past a write that never arrives.
             onStored.onComplete(new RepairException("a purge round overtook the reply"));

@@ -21,7 +21,7 @@ import java.util.List;
 public record BlockHashes(RangeSet ranges, List<Block> blocks) implements Encodable {
     static final int KEYS_PER_BLOCK = 16;
     private static final int SCAN_BYTES_PER_KEY = 128;
-    private static final int MAX_LISTED_KEY_BYTES = 2 << 20;
+    private static final int MAX_LISTED_BYTES = 2 << 20;
 
     /** The tokens after the previous block up to {@code lastToken}, and the sum of the fingerprints of their records. */
     record Block(long lastToken, long hash) implements Encodable {
@@ -117,7 +117,7 @@ public record BlockHashes(RangeSet ranges, List<Block> blocks) implements Encoda
         List<RecordHeader> headers = page.items();
         List<RecordHeader> listed = new ArrayList<>();
         List<TokenRange> sparse = new ArrayList<>();
-        long listedKeyBytes = 0;
+        long listedBytes = 0;
         long firstToken = Long.MIN_VALUE;
         long lastComparedToken = Long.MIN_VALUE;
         int index = 0;
@@ -130,12 +130,13 @@ public record BlockHashes(RangeSet ranges, List<Block> blocks) implements Encoda
             boolean truncated = index == headers.size() && !page.complete();
             List<RecordHeader> blockHeaders = headers.subList(startIndex, index);
             if (truncated || hash != block.hash || blockHeaders.stream().anyMatch(RecordHeader::isRestoredValue)) {
-                if (truncated || blockHeaders.size() > 2 * KEYS_PER_BLOCK || listedKeyBytes > MAX_LISTED_KEY_BYTES) {
+                if (truncated || blockHeaders.size() > 2 * KEYS_PER_BLOCK || listedBytes > MAX_LISTED_BYTES) {
                     sparse.add(new TokenRange(firstToken, block.lastToken));
                 } else {
                     listed.addAll(blockHeaders);
-                    listedKeyBytes += blockHeaders.stream()
-                            .mapToLong(header -> header.key().getBytes().length)
+                    listedBytes += blockHeaders.stream()
+                            .mapToLong(header -> header.key().getBytes().length
+                                    + header.extension().estimateSizeBytes())
                             .sum();
                 }
             }

@@ -7,7 +7,7 @@ import dev.tessaline.core.wire.Encodable;
 public final class Fingerprints {
     private Fingerprints() {}
 
-    /** Identifies one write: its key, its version, and whether it is a tombstone. */
+    /** See {@link RecordHeader#computeFingerprint()}. */
     public static long hashHeader(RecordHeader header) {
         return header.computeFingerprint();
     }

@@ -38,10 +38,12 @@ public final class PurgeProtocol {
         public Request {
             for (KeyedValue record : tombstones.getRecords()) {
                 if (!record.value().isTombstone()
+                        || record.value().hasOpenPromise()
                         || record.value().version().timestampMicros() > round
                         || !ranges.contains(record.key().getToken())) {
-                    throw new IllegalArgumentException("expected a tombstone within the ranges of round %d, got %s"
-                            .formatted(round, record.value()));
+                    throw new IllegalArgumentException(
+                            "expected a tombstone without an open promise within the ranges of round %d, got %s"
+                                    .formatted(round, record.value()));
                 }
             }
         }

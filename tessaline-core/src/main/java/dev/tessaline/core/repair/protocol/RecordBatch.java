@@ -4,6 +4,8 @@ import dev.tessaline.core.replication.context.PurgeFence;
 import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireFormatException;
 import dev.tessaline.core.wire.WireReader;
@@ -99,7 +101,10 @@ public final class RecordBatch implements Encodable {
         return new RecordBatch(records, replicatedRounds);
     }
 
-    /** Returns the records that cannot be older than a tombstone that the owner of {@code fence} has erased. */
+    /**
+     * Returns a new list of the records that cannot be older than a tombstone that the owner of {@code fence} has
+     * erased. A placeholder is as old as its promise.
+     */
     public List<KeyedValue> selectAdmissibleRecords(PurgeFence fence) {
         List<KeyedValue> admissible = new ArrayList<>(records.size());
         for (int index = 0; index < sourceReplicatedRounds.length; index++) {
@@ -138,8 +143,9 @@ public final class RecordBatch implements Encodable {
     }
 
     private boolean isAdmissible(int index, long purgedRound) {
-        return sourceReplicatedRounds[index] >= purgedRound
-                || records.get(index).value().version().timestampMicros() > purgedRound;
+        VersionedValue value = records.get(index).value();
+        Version version = value.isPlaceholder() ? value.extension().promise() : value.version();
+        return sourceReplicatedRounds[index] >= purgedRound || version.timestampMicros() > purgedRound;
     }
 
     private static int computeChecksum(byte[] buffer, int startOffset, int endOffset) {

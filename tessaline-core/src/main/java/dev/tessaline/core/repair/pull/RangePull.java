@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RangePull {
 
-    /** No range waits for a comparison of continuous repair, so each of its pages first leaves the CPU to clients. */
-    private static final Duration BACKGROUND_PAGE_DELAY = Duration.ofMillis(30);
+    /** No range waits for a background scan, so each of its pages first leaves the CPU to clients. */
+    public static final Duration BACKGROUND_PAGE_DELAY = Duration.ofMillis(30);
 
     private final PullContext context;
     private final PeerSession session;

@@ -17,7 +17,6 @@ import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.core.runtime.Metrics;
-import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.Version;
@@ -63,7 +62,7 @@ final class PurgeRound {
 
     /**
      * Starts the first pass for those of {@code candidates} that are purgeable by all three clocks, so that one clock running
-     * ahead cannot delete values early. It fails if that leaves none.
+     * ahead cannot delete values early. It fails if that leaves none. No candidate may have an open promise.
      */
     void prepare(List<RecordHeader> candidates, IntervalSnapshot<PurgeBounds> boundsBeforeRead, Completion outcome) {
         runStep(Step.INSPECT, RecordBatch.EMPTY, outcome, replies -> {
@@ -72,7 +71,7 @@ final class PurgeRound {
             long dueByMillis = context.settings().purging().getDueByMillis(clusterTimeMicros);
             List<KeyedValue> tombstones = candidates.stream()
                     .filter(header -> header.getPurgeDueMillis() <= dueByMillis)
-                    .map(header -> createTombstone(header.key(), header.version()))
+                    .map(header -> createTombstone(header, header.version()))
                     .toList();
             erasableTombstones = tombstones.stream()
                     .filter(tombstone -> !tombstone.getHeader().isPermanentTombstone())
@@ -123,7 +122,7 @@ final class PurgeRound {
     private RecordBatch createErasureBatch(List<KeyedValue> tombstones) {
         List<KeyedValue> pendingErasure = tombstones.stream()
                 .map(tombstone -> createTombstone(
-                        tombstone.key(), tombstone.value().version().withPendingErasure()))
+                        tombstone.getHeader(), tombstone.value().version().withPendingErasure()))
                 .toList();
         return RecordBatch.createPurgeBatch(pendingErasure, context.bounds().getSnapshot());
     }
@@ -132,8 +131,10 @@ final class PurgeRound {
         return context.settings().streaming().requestTimeout().multipliedBy(TIMEOUT_FACTOR);
     }
 
-    private static KeyedValue createTombstone(Key key, Version version) {
-        return new KeyedValue(key, VersionedValue.createTombstone(version));
+    /** Keeps the extension, whose floor and changes a later command of the key needs. */
+    private static KeyedValue createTombstone(RecordHeader header, Version version) {
+        return new KeyedValue(
+                header.key(), VersionedValue.createTombstone(version).withExtension(header.extension()));
     }
 
     private void startPass(RecordBatch tombstones, List<Reply> latestReplies, Completion outcome) {

@@ -32,11 +32,13 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Walks the local records of one sector of the ring that are due for a purge, and runs a {@link PurgeRound} per page and set of
- * owners. Confined to the control loop.
+ * owners. A record with an open promise enters no round; its promise is closed once it has the minimum age. Confined to
+ * the control loop.
  *
  * <p>Concurrent passes over one range refuse each other's numbers. So a sweeper starts one pass at a time, and each sector has
  * one primary rack. The other racks sweep it seldom, and only for overdue records, which the primary one may lack.
@@ -58,6 +60,9 @@ public final class TombstoneSweeper {
     private final EventLoop loop;
     private final TokenRange sector;
     private final BooleanSupplier primary;
+    private final PromiseCloser promiseCloser;
+    private final Predicate<Key> obsolete;
+    private final OpenPromiseTracker openPromises = new OpenPromiseTracker();
     private final Metrics.Counter abortedRounds;
 
     /** The first element is running. */
@@ -71,7 +76,14 @@ public final class TombstoneSweeper {
     /** The purgeable records of one page that have the same three owners, and the intervals that hold them. */
     private record Group(List<NodeId> owners, List<Interval<ReplicaState>> states, List<RecordHeader> candidates) {}
 
-    private TombstoneSweeper(PurgeContext context, TokenRange sector, BooleanSupplier primary) {
+    private TombstoneSweeper(
+            PurgeContext context,
+            TokenRange sector,
+            BooleanSupplier primary,
+            PromiseCloser promiseCloser,
+            Predicate<Key> obsolete) {
+        this.promiseCloser = promiseCloser;
+        this.obsolete = obsolete;
         this.sector = sector;
         this.primary = primary;
         this.context = context;
@@ -82,8 +94,9 @@ public final class TombstoneSweeper {
                 .registerCounter("purge_aborted_rounds", "Purge rounds that a replica refused or missed");
     }
 
-    /** Starts a sweeper for each sector. */
-    public static void startSweepers(PurgeContext context, LocalProcess localProcess) {
+    /** Starts a sweeper for each sector. They leave the {@code obsolete} keys to {@link HiddenRecordEraser}. */
+    public static void startSweepers(
+            PurgeContext context, LocalProcess localProcess, PromiseCloser promiseCloser, Predicate<Key> obsolete) {
         int sectorCount = SECTORS_PER_RACK * Member.RACK_COUNT;
         long width = Long.divideUnsigned(-1L, sectorCount);
         for (int index = 0; index < sectorCount; index++) {
@@ -94,7 +107,7 @@ public final class TombstoneSweeper {
                 Member local = context.peers().cluster().getMember(localProcess.getNodeId());
                 return local != null && local.rack() == primaryRack;
             };
-            new TombstoneSweeper(context, sector, primary).scheduleSweep(Duration.ZERO);
+            new TombstoneSweeper(context, sector, primary, promiseCloser, obsolete).scheduleSweep(Duration.ZERO);
         }
     }
 
@@ -110,6 +123,7 @@ public final class TombstoneSweeper {
     }
 
     private void finishSweep() {
+        openPromises.finishSweep();
         scheduleSweep(Duration.ofNanos(context.environment().clock().getTimeNanos() - sweepStartNanos));
     }
 
@@ -126,7 +140,10 @@ public final class TombstoneSweeper {
         long dueByMillis =
                 settings.getDueByMillis(context.clusterClock().getTime().earliestMicros() - graceMillis * 1000);
         Consumer<Page<RecordHeader>> onPage = page -> {
-            Collection<Group> groups = groupByOwners(page.items());
+            page.items().stream().filter(RecordHeader::hasOpenPromise).forEach(this::closeIfAbandoned);
+            Collection<Group> groups = groupByOwners(page.items().stream()
+                    .filter(header -> !header.hasOpenPromise() && !obsolete.test(header.key()))
+                    .toList());
             runRounds(groups.iterator(), boundsBeforeRead, () -> {
                 if (failedRoundCount == 0 && !page.complete() && isMostlyOverdue(groups, page, dueByMillis)) {
                     context.store().reportPurgeBacklog();
@@ -137,6 +154,15 @@ public final class TombstoneSweeper {
         context.store()
                 .scanPurgeCandidates(
                         range, afterKey, dueByMillis, settings.pageWeight(), Callback.of(onPage, _ -> finishSweep()));
+    }
+
+    private void closeIfAbandoned(RecordHeader header) {
+        if (context.publishedRanges().getSnapshot().get(header.key().getToken()).voting()
+                && openPromises.measureOpenNanos(
+                                header, context.environment().clock().getTimeNanos())
+                        >= settings.minimumAge().toNanos()) {
+            promiseCloser.closePromise(header.key());
+        }
     }
 
     /** Returns whether most records of {@code page} are in {@code groups} and should have been purged by an earlier sweep. */

@@ -89,7 +89,7 @@ public record RepairSettings(Streaming streaming, Polling polling, Purging purgi
      * When tombstones are erased. Safety depends on none of these values.
      *
      * @param sweepInterval the mean delay between two searches for tombstones
-     * @param minimumAge the age at which a tombstone or an expired value is purged
+     * @param minimumAge the age at which a tombstone or an expired value is purged, and an open promise is closed
      * @param purgeDelay the time that requests in progress get to finish before the purged round refuses them
      * @param pageWeight the total scan weight of the keys in one round. A round mostly waits for its turns in the replicas' write
      *     queues, so this must exceed what clients can queue there.
