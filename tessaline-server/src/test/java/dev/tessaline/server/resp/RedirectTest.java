@@ -187,13 +187,13 @@ class RedirectTest {
             waitUntilRedirected(connectClusterClient(node, keys), "GET " + key);
             Client writer = connectClusterClient(node, keys);
             waitUntilRedirected(writer, "GET " + key);
-            String redirect = writer.runInline("SET " + key + " 1");
+            assertThat(writer.runInline("SET " + key + " 1")).startsWith("-MOVED ");
 
             node.runOnControlLoop(() -> IntStream.of(1, 2).forEach(index -> cluster.setMissedPollCount(index, 3)));
             assertThat(findLocalKeys(node)).contains(key);
             node.advanceClock(Duration.ofSeconds(2));
 
-            assertThat(writer.runInline("SET " + key + " 2")).isEqualTo(redirect);
+            assertThat(writer.runInline("SET " + key + " 2")).startsWith("-");
         }
     }
 
@@ -218,26 +218,35 @@ class RedirectTest {
         assertThat(client.runInline("SET " + secondKey + " later")).startsWith("-MOVED ");
     }
 
+    /** A redirect of the command would let the later write overtake it, or send a local slot away. */
     @ParameterizedTest
     @ValueSource(strings = {"MSET %s 1 %s 1", "DEL %s %s", "MGET %s %s"})
-    void runsNoLaterWriteOfAnotherSlotOfARedirectedCommand(String command) throws IOException {
+    void laterWriteOfAnotherSlotFollowsACommandOnSeveralSlots(String command) throws IOException {
         String otherKey = keptKeys.getLast();
-        String redirect = client.runInline("MGET " + movedKey);
-        String target = redirect.substring(redirect.lastIndexOf(' '));
-        assertThat(client.runInline(command.formatted(movedKey, otherKey))).isEqualTo(redirect);
+        assertThat(client.runInline("MGET " + movedKey)).startsWith("-MOVED ");
+        assertThat(client.runInline(command.formatted(movedKey, otherKey))).doesNotStartWith("-");
 
-        assertThat(client.runInline("SET " + otherKey + " 2"))
-                .startsWith("-MOVED ")
-                .endsWith(target);
+        assertThat(client.runInline("SET " + otherKey + " 2")).isEqualTo("+OK");
+        assertThat(server.connect().runInline("GET " + otherKey)).isEqualTo("2");
     }
 
-    @Test
-    void commandOnSeveralSlotsFollowsARedirectedWriteOfAnyOfThem() throws IOException {
-        String redirect = client.runInline("GET " + movedKey);
+    @ParameterizedTest
+    @ValueSource(strings = {"MSET %s 2 %s 2", "DEL %s %s", "MGET %s %s"})
+    void commandOnSeveralSlotsDoesNotOvertakeARedirectedWriteOfAnyOfThem(String template) throws IOException {
+        String otherKey = keptKeys.getLast();
+        String command = template.formatted(otherKey, movedKey);
+        Client plain = server.connect();
+        assertThat(plain.runInline("MSET %s 0 %s 0".formatted(otherKey, movedKey)))
+                .isEqualTo("+OK");
+        assertThat(client.runInline("GET " + movedKey)).startsWith("-MOVED ");
         assertThat(client.runInline("SET " + movedKey + " 1")).startsWith("-MOVED ");
 
-        assertThat(client.runInline("MSET %s 2 %s 2".formatted(keptKeys.getLast(), movedKey)))
-                .isEqualTo(redirect);
+        assertThat(client.runInline(command)).startsWith("-NOTREADY ");
+        assertThat(plain.runInline("GET " + otherKey)).isEqualTo("0");
+        assertThat(plain.runInline("GET " + movedKey)).isEqualTo("0");
+
+        server.advanceClock(Duration.ofSeconds(1));
+        assertThat(client.runInline(command)).doesNotStartWith("-");
     }
 
     @Test
@@ -246,7 +255,7 @@ class RedirectTest {
             SplitRedirects split = redirectToTwoNodes(node);
 
             assertThat(split.writer().runInline("MGET " + String.join(" ", split.pair())))
-                    .isEqualTo(split.redirectsByKey().get(split.pair().getFirst()));
+                    .startsWith("-NOTREADY ");
 
             for (String key : split.pair()) {
                 assertThat(split.writer().runInline("SET " + key + " 2"))
@@ -257,15 +266,12 @@ class RedirectTest {
 
     /** Neither target can order the command after both earlier writes. */
     @Test
-    @ExpectedToFail(
-            value = "the command follows the redirect of its first key only",
-            withExceptions = AssertionError.class)
-    void commandOnSlotsWithDifferentTargetsIsNotRedirected() throws Exception {
+    void commandOnSlotsWithDifferentTargetsIsRefused() throws Exception {
         try (TestServer node = new TestServer(RespSettings.DEFAULT)) {
             SplitRedirects split = redirectToTwoNodes(node);
 
             assertThat(split.writer().runInline("DEL " + String.join(" ", split.pair())))
-                    .doesNotStartWith("-MOVED ");
+                    .startsWith("-NOTREADY ");
         }
     }
 
@@ -443,6 +449,29 @@ class RedirectTest {
         }
     }
 
+    /** A redirected write would fail the next command on several slots that has its key. */
+    @Test
+    void stoppingNodeAwaitsThePeriodicReloadOfAClientThatPipelinesCommandsOnSeveralSlots() throws Exception {
+        try (TestServer node = new TestServer(RespSettings.DEFAULT)) {
+            node.startServing(new TestClusterView(3));
+            List<String> keys = findLocalKeys(node);
+            Client pipelining = connectClusterClient(node, keys);
+            String pipeline = "EXISTS %s %s\r\nSET %s 1".formatted(keys.get(0), keys.get(1), keys.get(2));
+            long startNanos = System.nanoTime();
+            Future<?> handover = startHandover(node, false);
+
+            do {
+                Thread.sleep(20);
+                assertThat(handover).isNotDone();
+                assertThat(pipelining.runInline(pipeline)).isEqualTo(":0");
+            } while (pipelining.readReply().equals("+OK"));
+
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(5));
+            assertThat(pipelining.runInline("GET " + keys.get(2))).startsWith("-MOVED ");
+            assertThat(handover).succeedsWithin(Duration.ofSeconds(5));
+        }
+    }
+
     @Test
     void leaverWaitsUntilAnIdleClusterClientDisconnects() throws Exception {
         try (TestServer node = new TestServer(RespSettings.DEFAULT)) {
@@ -566,7 +595,7 @@ class RedirectTest {
     /** One missed poll leaves the target in the map, and three give the slot to this node. */
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
-    void laterWriteFollowsARedirectedOneUntilThatComesBack(int missedPollCount) throws Exception {
+    void runsNoLaterWriteUntilTheRedirectedOneComesBack(int missedPollCount) throws Exception {
         try (TestServer node = new TestServer(RespSettings.DEFAULT)) {
             TestClusterView cluster = new TestClusterView(3);
             node.startServing(cluster);
@@ -584,8 +613,9 @@ class RedirectTest {
             node.runOnControlLoop(
                     () -> IntStream.of(1, 2).forEach(index -> cluster.setMissedPollCount(index, missedPollCount)));
             assertThat(findLocalKeys(node).contains(key)).isEqualTo(missedPollCount == 3);
-            assertThat(writer.runInline("SET " + key + " 2")).isEqualTo(redirect);
-            assertThat(slowWriter.runInline("SET " + key + " 3")).isEqualTo(redirect);
+            String expectedError = missedPollCount == 3 ? "-NOTREADY " : redirect;
+            assertThat(writer.runInline("SET " + key + " 2")).startsWith(expectedError);
+            assertThat(slowWriter.runInline("SET " + key + " 3")).startsWith(expectedError);
             assertThat(node.connect().runInline("GET " + key)).isEqualTo("$-1");
 
             assertThat(writer.runInline("SET " + key + " 1")).isEqualTo("+OK");

@@ -14,11 +14,15 @@ final class ClientHandover {
 
     private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
     private static final int MAX_INTERVAL_COUNT = 4;
-    /** Outlasts the 5 s between reloads of the slot map that docs/clients.md recommends. */
+    /** With {@link #GOSSIP_DELAY}, outlasts the 5 s between reloads of the slot map that docs/clients.md recommends. */
+    private static final int RELOAD_INTERVAL_COUNT = 5;
+
     private static final int MAX_EXTENDED_INTERVAL_COUNT = 7;
 
     private final AtomicBoolean commandReceived = new AtomicBoolean(true);
     private volatile boolean running;
+    private volatile boolean extended;
+    private volatile boolean reloadOverdue;
 
     /**
      * Runs {@code startRedirects}, and blocks until cluster clients have sent nothing for an interval, and then while {@code
@@ -26,15 +30,36 @@ final class ClientHandover {
      */
     void run(Runnable startRedirects, BooleanSupplier needsExtension) throws InterruptedException {
         Thread.sleep(GOSSIP_DELAY);
-        startRedirects.run();
         running = true;
+        startRedirects.run();
         int intervalCount = 0;
-        for (; intervalCount < MAX_INTERVAL_COUNT && commandReceived.getAndSet(false); intervalCount++) {
-            Thread.sleep(IDLE_INTERVAL);
+        while (intervalCount < (extended ? MAX_EXTENDED_INTERVAL_COUNT : MAX_INTERVAL_COUNT)
+                && commandReceived.getAndSet(false)) {
+            awaitInterval(++intervalCount);
         }
-        for (; intervalCount < MAX_EXTENDED_INTERVAL_COUNT && needsExtension.getAsBoolean(); intervalCount++) {
-            Thread.sleep(IDLE_INTERVAL);
+        while (intervalCount < MAX_EXTENDED_INTERVAL_COUNT && needsExtension.getAsBoolean()) {
+            awaitInterval(++intervalCount);
         }
+    }
+
+    boolean isRunning() {
+        return running;
+    }
+
+    /**
+     * Raises the timeout of a running handover, for a client that should leave by its periodic reload instead of a
+     * redirect. Returns whether that reload is still to come.
+     */
+    boolean extendForReload() {
+        if (running) {
+            extended = true;
+        }
+        return !reloadOverdue;
+    }
+
+    private void awaitInterval(int intervalNumber) throws InterruptedException {
+        Thread.sleep(IDLE_INTERVAL);
+        reloadOverdue = intervalNumber >= RELOAD_INTERVAL_COUNT;
     }
 
     /** Records that a cluster client still uses this node. */

@@ -28,6 +28,8 @@ final class PipelineObserver {
     private long pipeliningEndCount;
     private long dependencyEndCount;
     private long dependencyEndNanos;
+    private boolean hadMultiSlotCommand;
+    private long multiSlotEndNanos;
 
     /** Takes the arguments of {@link Redirector#findRedirect}. */
     void observeCommand(long token, Effect effect, int earlierCount, boolean hasLaterInput, long nowNanos) {
@@ -54,6 +56,16 @@ final class PipelineObserver {
     /** Returns whether the last command may have arrived together with another one of its slot. */
     boolean mayBeInBatchOfOneSlot() {
         return inBatchOfOneSlot;
+    }
+
+    void recordMultiSlotCommand(long nowNanos) {
+        hadMultiSlotCommand = true;
+        multiSlotEndNanos = nowNanos + DEPENDENCY_WINDOW_NANOS;
+    }
+
+    /** Returns whether a recent command had keys in several slots. */
+    boolean sendsMultiSlotCommands(long nowNanos) {
+        return hadMultiSlotCommand && nowNanos - multiSlotEndNanos < 0;
     }
 
     boolean isPipelining() {

@@ -10,29 +10,41 @@ import dev.tessaline.server.resp.slots.SlotHints;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
-import java.util.OptionalInt;
-import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the commands of one connection that get MOVED instead of running. Confined to the connection's loop.
  *
- * <p>One redirect makes a client reload its map, so nearly all misrouted commands are served, and redirects become rarer
- * while the client ignores them. A redirect keeps the order of a slot's commands for these reasons:
+ * <p>One redirect makes a client reload its map, so nearly all misrouted commands are served, and redirects become
+ * rarer while the client ignores them. These invariants keep redirects from multiplying:
+ *
+ * <ul>
+ *   <li>No redirect names a slot that this node's map gives to this node, or a target that the map omits as failed.
+ *   <li>A command on several slots is never redirected, because no one target is right for it.
+ * </ul>
+ *
+ * <p>A redirect keeps the order of a key's commands for these reasons:
  *
  * <ul>
  *   <li>The command has not run, and the client learns of the redirect only after all earlier commands have finished.
- *   <li>Later commands of the slot that could depend on it are redirected too, and while the client may not have read the
- *       redirect, to the same node, even if that has fallen silent or the slot has moved again. The last command of the input is
- *       preferred, so there rarely are any.
- *   <li>A command on several slots follows a redirect of any of them, and takes those without a redirect along. So it starts a redirect only at a
- *       node without slots.
- *   <li>After the reload, new commands could overtake those that are unanswered here. So a connection that relies on the order of
- *       its pipeline is redirected only if it must leave this node anyway, or has stopped following any map: ioredis sends the
- *       slots of a node that it has lost to random nodes.
+ *   <li>Later commands of the slot that could depend on it are redirected too, and while the client may not have read
+ *       the redirect, to the same node. The last command of the input is preferred, so there rarely are any.
+ *   <li>Such a command is refused if the invariants forbid its redirect. To make that rare, a connection that sends
+ *       commands on several slots first gets time for its periodic reload, and then only its reads start redirects.
+ *   <li>After the reload, new commands could overtake those that are unanswered here. So a connection that relies on
+ *       the order of its pipeline is redirected only if it must leave this node anyway, or has stopped following any
+ *       map: ioredis sends the slots of a node that it has lost to random nodes.
  * </ul>
  */
 public final class Redirector {
+    /** No library resends a command after this code, which means that the command was not applied. */
+    private static final String REFUSAL =
+            "NOTREADY an earlier command on a key of this command was redirected, and may not have run yet;"
+                    + " this attempt was not applied; retry in 1 s";
+
     private static final int KEY_HASH_MASK = (1 << 14) - 1;
     private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(5).toNanos();
     /** The interval between redirects is the time since the first one, divided by this. */
@@ -57,7 +69,19 @@ public final class Redirector {
         }
     }
 
-    private final ServerState server;
+    /** The properties of a read or write that its redirect depends on. */
+    interface DataCommand {
+        long getSequenceNumber();
+
+        LongStream streamTokens();
+
+        List<byte[]> getArguments();
+    }
+
+    /** Supplies null until the node serves. */
+    private final Supplier<@Nullable SlotHints> hintsSupplier;
+
+    private final ClientHandover handover;
     private final RedirectPolicy policy;
     private final BufferBudget.Account account;
     /** The slots of which every later command depends on a redirected one. */
@@ -78,29 +102,40 @@ public final class Redirector {
     private long nextRedirectNanos;
 
     Redirector(ServerState server, ClientSession session, BufferBudget.Account account) {
+        this(
+                () -> server.isServing() ? server.getBackend().slotHints() : null,
+                server.getHandover(),
+                session.redirectPolicy,
+                account);
+    }
+
+    Redirector(
+            Supplier<@Nullable SlotHints> hintsSupplier,
+            ClientHandover handover,
+            RedirectPolicy policy,
+            BufferBudget.Account account) {
+        this.hintsSupplier = hintsSupplier;
+        this.handover = handover;
+        this.policy = policy;
         this.account = account;
-        this.server = server;
-        this.policy = session.redirectPolicy;
     }
 
     /**
-     * Returns the error text that replaces a data command, or null to run it. Call it for every such command, in order.
+     * Returns the redirect or refusal that replaces a data command, or null to run it. Call it for every such command,
+     * in order.
      *
      * @param earlierCount the number of unanswered commands that precede it
      * @param hasLaterInput whether received bytes follow it
      */
     @Nullable
     String findRedirect(
-            Request request,
+            DataCommand command,
             long firstKeyToken,
             Effect effect,
             int earlierCount,
             boolean hasLaterInput,
             long nowNanos) {
-        if (!server.isServing()) {
-            return null;
-        }
-        HintHistory history = server.getBackend().slotHints().findHistory();
+        HintHistory history = findHistory();
         int slot = KeyTokens.getSlot(firstKeyToken);
         if (history == null || !policy.observeSlot(history, slot)) {
             return null;
@@ -111,7 +146,7 @@ public final class Redirector {
         pipeline.observeCommand(
                 firstKeyToken, effect.isRead() ? Effect.READ : effect, earlierCount, hasLaterInput, nowNanos);
         if (recent != null) {
-            recent.recordCommand(request.getSequenceNumber(), earlierCount, hasLaterInput);
+            recent.recordCommand(command.getSequenceNumber(), earlierCount, hasLaterInput, nowNanos);
             expireRedirects(nowNanos, false);
         }
         if (historyVersion != history.getVersion()) {
@@ -120,15 +155,22 @@ public final class Redirector {
             learnsSingleSlots = false;
             forgetLocalSlots(history);
         }
-        if (recent != null && effect.isMultiKey()) {
-            slot = findRedirectedSlot(recent, request).orElse(slot);
+        if (effect.isMultiKey() && command.streamTokens().anyMatch(token -> KeyTokens.getSlot(token) != slot)) {
+            pipeline.recordMultiSlotCommand(nowNanos);
+            handover.recordCommand();
+            handover.extendForReload();
+            // A read may overtake a read. A write may too, if the client evidently awaits each reply.
+            return findRefusal(pipeline, command, !effect.isRead() && pipeline.isPipelining());
         }
-        NodeAddress recentTarget = recent == null ? null : findRecentTarget(recent, slot, request);
+        NodeAddress recentTarget = recent == null ? null : findRecentTarget(recent, slot, command);
         if ((history.isLocal(slot) && recentTarget == null)
                 || (pipeline.isPipelining() && !policy.canRedirectPipeline())) {
             return null;
         }
-        server.getHandover().recordCommand();
+        handover.recordCommand();
+        if (recentTarget != null && (history.isLocal(slot) || getHints().isGone(recentTarget))) {
+            return findRefusal(pipeline, command, true);
+        }
         int keyHash = (int) firstKeyToken & KEY_HASH_MASK;
         boolean dependent = dependsOnRedirectedCommand(slot, keyHash, effect);
         NodeAddress target = recentTarget == null ? history.getAddress(slot) : recentTarget;
@@ -136,41 +178,33 @@ public final class Redirector {
         boolean redirects = dependent
                 ? presentTarget || recentTarget != null
                 : presentTarget && isRedirectDue(pipeline, history, slot, effect, hasLaterInput, nowNanos);
-        if (!redirects || canEndRedirectLoop(history, slot, request, effect)) {
+        if (!redirects || canEndRedirectLoop(history, slot, command, effect)) {
             return null;
         }
-        BitSet otherSlots = new BitSet(0);
-        if (effect.isMultiKey()) {
-            streamSlots(request).forEach(otherSlots::set);
-            otherSlots.clear(slot);
-        }
-        if (!dependent && !otherSlots.isEmpty() && history.hasLocalSlots()) {
-            return null;
-        }
-        learnsSingleSlots |= recent != null && recent.isRetryOfPipelinedCommand(slot, request);
+        learnsSingleSlots |= recent != null && recent.isRetryOfPipelinedCommand(slot, command);
         if (recent == null) {
             recent = new RecentRedirects(account, policy.isSynchronous());
-            recent.recordCommand(request.getSequenceNumber(), earlierCount, hasLaterInput);
+            recent.recordCommand(command.getSequenceNumber(), earlierCount, hasLaterInput, nowNanos);
         }
-        // Without a record of the target, later commands could reach another node, so an optional redirect is omitted.
-        boolean recorded = recent.tryAddSlots(otherSlots, target);
-        if ((!recorded && !dependent) || (!recent.tryAddRedirect(slot, target, request, presentTarget) && !dependent)) {
-            return null;
+        if (!recent.tryAddRedirect(slot, target, command, effect.isRead(), presentTarget)) {
+            // Without a record of the target, later commands could reach another node.
+            if (!dependent) {
+                return null;
+            }
+            recent.addUnrecordedRedirect(command.getSequenceNumber());
         }
-        redirectedSlots.or(otherSlots);
         recordRedirect(slot, keyHash, effect);
         return "MOVED " + slot + " " + target.host() + ":" + target.port();
     }
 
     /** Returns whether a command that got no redirect should lose its connection instead of failing at this unfit node. */
     boolean shouldDisconnect(long firstKeyToken) {
-        if (!policy.mayNeedDisconnection() || !server.isServing()) {
+        if (!policy.mayNeedDisconnection()) {
             return false;
         }
-        SlotHints hints = server.getBackend().slotHints();
-        HintHistory history = hints.findHistory();
+        HintHistory history = findHistory();
         int slot = KeyTokens.getSlot(firstKeyToken);
-        return history != null && hints.isUnfit() && isPresentTarget(slot, history.getAddress(slot));
+        return history != null && getHints().isUnfit() && isPresentTarget(slot, history.getAddress(slot));
     }
 
     /** Frees the records of the redirects that the client has had time to read. An {@code idle} connection keeps only their slots. */
@@ -178,7 +212,7 @@ public final class Redirector {
         if (recent != null && recent.isExpired(nowNanos)) {
             recent.releaseMemory();
             recent = null;
-            HintHistory history = server.getBackend().slotHints().findHistory();
+            HintHistory history = findHistory();
             if (history != null) {
                 forgetLocalSlots(history);
             }
@@ -198,21 +232,31 @@ public final class Redirector {
         }
     }
 
-    /** Returns the first slot of {@code request} whose earlier commands the client may have yet to repeat elsewhere. */
-    private static OptionalInt findRedirectedSlot(RecentRedirects redirects, Request request) {
-        return streamSlots(request)
-                .filter(slot -> redirects.findTarget(slot) != null)
-                .findFirst();
+    /**
+     * Decides on a command that must not be redirected. Returns the refusal if running it could overtake a redirected
+     * write of one of its keys, or with {@code followsReads} a redirected read, and otherwise null.
+     */
+    private @Nullable String findRefusal(PipelineObserver observer, DataCommand command, boolean followsReads) {
+        RecentRedirects redirects = recent;
+        if (redirects == null || (policy.isSynchronous() && !observer.isPipelining())) {
+            return null;
+        }
+        return command.streamTokens().anyMatch(token -> redirects.mayContainKey(token, followsReads)) ? REFUSAL : null;
     }
 
-    private static IntStream streamSlots(Request request) {
-        return request.streamTokens().mapToInt(KeyTokens::getSlot);
+    private @Nullable HintHistory findHistory() {
+        SlotHints hints = hintsSupplier.get();
+        return hints == null ? null : hints.findHistory();
+    }
+
+    private SlotHints getHints() {
+        return Objects.requireNonNull(hintsSupplier.get());
     }
 
     /** A command that has come back is the oldest one of its slot, so the slot starts afresh with it, and no loop forms. */
-    private @Nullable NodeAddress findRecentTarget(RecentRedirects redirects, int slot, Request request) {
+    private @Nullable NodeAddress findRecentTarget(RecentRedirects redirects, int slot, DataCommand command) {
         NodeAddress target = redirects.findTarget(slot);
-        if (target == null || isPresentTarget(slot, target) || !redirects.isRepetition(request)) {
+        if (target == null || isPresentTarget(slot, target) || !redirects.isRepetition(command)) {
             return target;
         }
         redirects.removeSlot(slot);
@@ -221,15 +265,15 @@ public final class Redirector {
     }
 
     /** The target may have another map and send a command back. A node that is fit then serves it, if that reorders nothing. */
-    private boolean canEndRedirectLoop(HintHistory history, int slot, Request request, Effect effect) {
+    private boolean canEndRedirectLoop(HintHistory history, int slot, DataCommand command, Effect effect) {
         return recent != null
                 && history.hasLocalSlots()
-                && !server.getBackend().slotHints().isUnfit()
-                && recent.isInLoop(slot, request, effect.isRead());
+                && !getHints().isUnfit()
+                && recent.isInLoop(slot, command, effect.isRead());
     }
 
     private boolean isPresentTarget(int slot, NodeAddress target) {
-        return server.getBackend().slotHints().isSettledTarget(slot, target);
+        return getHints().isSettledTarget(slot, target);
     }
 
     private boolean dependsOnRedirectedCommand(int slot, int keyHash, Effect effect) {
@@ -244,20 +288,36 @@ public final class Redirector {
             Effect effect,
             boolean hasLaterInput,
             long nowNanos) {
-        SlotHints hints = server.getBackend().slotHints();
         // A command that an unfit node serves is likely to fail too.
-        if (!hints.isUnfit()
-                && (policy.isAwaitingReload(history, slot, nowNanos)
+        boolean unfit = getHints().isUnfit();
+        if (!unfit
+                && (isAwaitingReload(observer, history, slot, nowNanos)
                         || (observer.mayBeInBatchOfOneSlot() && !policy.canRedirectBatchOfOneSlot()))) {
             return false;
         }
         boolean reliesOnOrder = observer.reliesOnOrder(nowNanos);
+        boolean multiSlot = observer.sendsMultiSlotCommands(nowNanos);
         boolean urgent = !history.hasLocalSlots() || !history.wasLocal(slot);
         long selectionTimeoutNanos = (effect.isRead() || reliesOnOrder ? 0 : SELECTION_TIMEOUT_NANOS)
                 + (hasLaterInput ? SELECTION_TIMEOUT_NANOS : 0);
-        boolean unlimited = !history.hasLocalSlots() && (hints.isUnfit() || !observer.isPipelining());
-        return (urgent || !reliesOnOrder)
+        boolean unlimited = !history.hasLocalSlots() && (unfit || (!observer.isPipelining() && !multiSlot));
+        return (urgent || (!reliesOnOrder && (effect.isRead() || !multiSlot)))
                 && (unlimited || learnsSingleSlots || tryAcquireRedirect(selectionTimeoutNanos, nowNanos));
+    }
+
+    /** Returns whether a redirect could fail a call of this client, which may yet reload its map by itself. */
+    private boolean isAwaitingReload(PipelineObserver observer, HintHistory history, int slot, long nowNanos) {
+        // A pipeline with one command for this node looks like a plain call.
+        if (!policy.canRedirectPipeline()) {
+            return policy.isAwaitingReload(history, slot, nowNanos);
+        }
+        if (!observer.sendsMultiSlotCommands(nowNanos)) {
+            return false;
+        }
+        // A client that does not pipeline may send no second command before this node stops.
+        return handover.isRunning()
+                ? observer.isPipelining() && handover.extendForReload()
+                : policy.isAwaitingReload(history, slot, nowNanos);
     }
 
     private void recordRedirect(int slot, int keyHash, Effect effect) {

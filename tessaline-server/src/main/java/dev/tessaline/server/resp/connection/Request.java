@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * One command of a connection, from its arrival until its reply is written. It is then reused, so a handler must not use a request that
  * it has completed. Confined to one data loop.
  */
-public final class Request implements UnansweredCommand {
+public final class Request implements UnansweredCommand, Redirector.DataCommand {
     private static final int MAX_QUOTED_BYTES = 128;
     private static final int MAX_REPLY_BYTES = 512 << 20;
     /** An estimate of the heap that a request holds beyond its arguments and its reply. */
@@ -99,6 +99,7 @@ public final class Request implements UnansweredCommand {
     }
 
     /** Returns all arguments; the first is the command name. */
+    @Override
     public List<byte[]> getArguments() {
         return arguments.asList();
     }

@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
 
 /**
  * Lists the members as inputs of the slot map, and decides which of them clients can reach. Confined to the control loop, except
- * for {@link #mayHaveFailed}.
+ * for {@link #mayHaveFailed} and {@link #isDisconnected}.
  *
  * <p>A client that loses a node reloads its map at once, before that node is DOWN. So the map also omits the peers to which this
  * node has just lost its own connection, that refuse a new one, or that ignore its polls. A node that is unfit itself may be the cause of a lost
@@ -77,7 +77,11 @@ final class CandidateTracker {
 
     /** Returns whether {@code peer} has missed a poll or lost a connection, which may not have changed the candidates yet. */
     boolean mayHaveFailed(NodeAddress peer) {
-        return silentPeers.contains(peer) || reachability.getDisconnectedPeers().contains(peer);
+        return silentPeers.contains(peer) || isDisconnected(peer);
+    }
+
+    boolean isDisconnected(NodeAddress peer) {
+        return reachability.getDisconnectedPeers().contains(peer);
     }
 
     void excludeLocalNode() {

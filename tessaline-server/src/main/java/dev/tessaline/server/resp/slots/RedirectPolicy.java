@@ -20,7 +20,10 @@ public final class RedirectPolicy {
     private static final long ALL_MAPS = -1;
 
     /** Outlasts the 5 s between reloads of the slot map that docs/clients.md recommends, and the spread of a new map. */
-    private static final long JEDIS_RELOAD_NANOS = Duration.ofSeconds(8).toNanos();
+    private static final long RELOAD_TIMEOUT_NANOS = Duration.ofSeconds(8).toNanos();
+
+    /** A run of this many commands on local slots shows that the client has reloaded its map. */
+    private static final int RELOADED_RUN_LENGTH = 1024;
 
     private final BitSet visitedBlocks = new BitSet();
     private final NodeSubsetDetector subsetDetector = new NodeSubsetDetector();
@@ -32,10 +35,11 @@ public final class RedirectPolicy {
     private boolean redisPy;
     private boolean mayBeIoredis = true;
     private boolean synchronous;
-    /** The map that was newest at {@code outdatedSinceNanos}, when Jedis sent a slot of another node. It is 0 before that. */
+    /** The map that was newest at {@code outdatedSinceNanos}, when the wait for a reload began, or 0. */
     private int outdatedVersion;
 
     private long outdatedSinceNanos;
+    private int localRunLength;
     private int requiredEvidenceBits = FIRST_RUN_EVIDENCE_BITS;
     private int historyVersion;
     /** The maps that are consistent with every key of the current run. */
@@ -52,6 +56,13 @@ public final class RedirectPolicy {
             gatherEvidence(history, slot, history.getMapMask(slot));
             followsSlotMap |=
                     mayBeIoredis && subsetDetector.observeSlot(history.getSlotMap(), history.getLocalId(), slot);
+        }
+        if (outdatedVersion != 0) {
+            localRunLength = history.isLocal(slot) ? localRunLength + 1 : 0;
+            if (localRunLength == RELOADED_RUN_LENGTH) {
+                outdatedVersion = 0;
+                localRunLength = 0;
+            }
         }
         return enabled && followsSlotMap;
     }
@@ -102,14 +113,11 @@ public final class RedirectPolicy {
     }
 
     /**
-     * Returns whether the library may still learn by itself that {@code slot} is not local. A pipeline of Jedis with one command for
-     * this node looks like a plain call, so Jedis is redirected only once it has missed its periodic reload, and evidently has none.
+     * Returns whether the client may still learn by itself that {@code slot} is not local. That ends once it has missed
+     * its periodic reload, and evidently has none.
      */
     public boolean isAwaitingReload(HintHistory history, int slot, long nowNanos) {
-        if (!jedis) {
-            return false;
-        }
-        boolean waited = nowNanos - outdatedSinceNanos >= JEDIS_RELOAD_NANOS;
+        boolean waited = nowNanos - outdatedSinceNanos >= RELOAD_TIMEOUT_NANOS;
         if (outdatedVersion == 0 || (waited && history.wasLocalSince(slot, outdatedVersion))) {
             outdatedVersion = history.getVersion();
             outdatedSinceNanos = nowNanos;

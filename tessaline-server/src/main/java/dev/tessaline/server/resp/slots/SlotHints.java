@@ -10,8 +10,11 @@ import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.server.transport.PeerReachability;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +42,7 @@ public final class SlotHints {
     /** The history up to the newest map that has settled, or null if no client may be redirected. */
     private volatile @Nullable HintHistory settledHistory;
 
+    private volatile Set<NodeAddress> availableAddresses;
     private volatile int localShare = SlotReport.FULL_SHARE;
     private volatile boolean updating;
     private volatile boolean updateRequested;
@@ -57,6 +61,7 @@ public final class SlotHints {
         this.hasClients = hasClients;
         this.candidates = tracker.refreshCandidates();
         this.history = new HintHistory(SlotAssigner.assignSlots(cluster.getTokenMap(), candidates), localId);
+        this.availableAddresses = collectAvailableAddresses();
         this.topology = createTopology();
     }
 
@@ -86,6 +91,11 @@ public final class SlotHints {
                 && settled.getAddress(slot).equals(target)
                 && newest.getAddress(slot).equals(target)
                 && (isUnfit() || !tracker.mayHaveFailed(target));
+    }
+
+    /** Returns whether the newest map omits {@code peer} as failed or departed. Any thread may call this method. */
+    public boolean isGone(NodeAddress peer) {
+        return !availableAddresses.contains(peer) || (!isUnfit() && tracker.isDisconnected(peer));
     }
 
     /** Returns whether this node reports that it should get no requests. Any thread may call this method. */
@@ -132,6 +142,7 @@ public final class SlotHints {
         boolean changed = !current.equals(candidates);
         if (changed) {
             candidates = current;
+            availableAddresses = collectAvailableAddresses();
             history = history.withMap(SlotAssigner.assignSlots(cluster.getTokenMap(), candidates));
             topology = createTopology();
         }
@@ -155,10 +166,15 @@ public final class SlotHints {
     }
 
     private ClusterTopology createTopology() {
-        List<Member> available = candidates.stream()
-                .filter(SlotCandidate::available)
-                .map(SlotCandidate::member)
-                .toList();
-        return new ClusterTopology(history.getSlotMap(), available, tracker.getLocalMember());
+        return new ClusterTopology(
+                history.getSlotMap(), streamAvailableMembers().toList(), tracker.getLocalMember());
+    }
+
+    private Set<NodeAddress> collectAvailableAddresses() {
+        return streamAvailableMembers().map(Member::address).collect(Collectors.toUnmodifiableSet());
+    }
+
+    private Stream<Member> streamAvailableMembers() {
+        return candidates.stream().filter(SlotCandidate::available).map(SlotCandidate::member);
     }
 }
