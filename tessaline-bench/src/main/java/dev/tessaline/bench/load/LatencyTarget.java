@@ -24,25 +24,28 @@ public record LatencyTarget(int graceSeconds, int windowSeconds, double maxRatio
         // A window in which nothing completed is as bad as one in which everything failed.
         List<Double> p99s = windows.stream()
                 .map(window -> window.latency().count() == 0
-                        ? LatencySummary.FAILURE_MILLIS
+                        ? LatencySummary.FAILED
                         : window.latency().p99Millis())
                 .toList();
-        double worstRatio = Collections.max(p99s) / steady.p99Millis();
+        double worstMillis = Collections.max(p99s);
+        double worstRatio = Double.isInfinite(worstMillis) ? worstMillis : worstMillis / steady.p99Millis();
         TimelinePoint measured = timeline.mergePoints(startSeconds + graceSeconds, endSeconds);
         long failureCount = timeline.mergePoints(startSeconds, endSeconds).failureCount();
-        return "worst p99 %.2fx steady (limit %.1fx: %s), p99 %.1f ms, p99.9 %.1f ms, failed %d%s%n    p99 in ms per %d s from %d s: %s"
+        return "worst p99 %s (limit %.1fx: %s), p99 %s, p99.9 %s, failed %d%s%n    p99 in ms per %d s from %d s: %s"
                 .formatted(
-                        worstRatio,
+                        LatencySummary.formatPercentile("%.2fx steady", worstRatio),
                         maxRatio,
                         worstRatio <= maxRatio ? "met" : "MISSED",
-                        measured.latency().p99Millis(),
-                        measured.latency().p999Millis(),
+                        LatencySummary.formatPercentile(
+                                "%.1f ms", measured.latency().p99Millis()),
+                        LatencySummary.formatPercentile(
+                                "%.1f ms", measured.latency().p999Millis()),
                         failureCount,
                         graceSeconds > 0 ? " (%d after %d s)".formatted(measured.failureCount(), graceSeconds) : "",
                         windowSeconds,
                         graceSeconds,
                         p99s.stream()
-                                .map(p99 -> (p99 < 10 ? "%.1f" : "%.0f").formatted(p99))
+                                .map(p99 -> LatencySummary.formatPercentile(p99 < 10 ? "%.1f" : "%.0f", p99))
                                 .collect(Collectors.joining(" ")));
     }
 }

@@ -15,21 +15,23 @@ import org.HdrHistogram.SingleWriterRecorder;
 /** Merges the generator threads' measurements into phases and a timeline. Thread-safe. */
 final class LoadStatistics {
     private static final int SIGNIFICANT_DIGITS = 3;
-    private static final long FAILURE_MICROS = LatencySummary.FAILURE_MILLIS * 1000;
 
     /** The recording side. Each instance has one writing thread. */
     final class ThreadRecorder {
-        private final SingleWriterRecorder reads = new SingleWriterRecorder(FAILURE_MICROS, SIGNIFICANT_DIGITS);
-        private final SingleWriterRecorder writes = new SingleWriterRecorder(FAILURE_MICROS, SIGNIFICANT_DIGITS);
+        private final SingleWriterRecorder reads =
+                new SingleWriterRecorder(LatencySummary.FAILURE_MARKER, SIGNIFICANT_DIGITS);
+        private final SingleWriterRecorder writes =
+                new SingleWriterRecorder(LatencySummary.FAILURE_MARKER, SIGNIFICANT_DIGITS);
 
         void recordSuccess(OperationType type, int keyCount, long latencyNanos) {
             (type.isRead() ? reads : writes)
-                    .recordValueWithCount(Math.clamp(latencyNanos / 1000, 0, FAILURE_MICROS), keyCount);
+                    .recordValueWithCount(
+                            Math.clamp(latencyNanos / 1000, 0, LatencySummary.MAX_LATENCY_MICROS), keyCount);
         }
 
         void recordFailure(OperationType type, long keyCount, String failure, long latencyNanos) {
             maxFailureNanos.accumulateAndGet(latencyNanos, Math::max);
-            (type.isRead() ? reads : writes).recordValueWithCount(FAILURE_MICROS, keyCount);
+            (type.isRead() ? reads : writes).recordValueWithCount(LatencySummary.FAILURE_MARKER, keyCount);
             newFailures.computeIfAbsent(failure, _ -> new LongAdder()).add(keyCount);
         }
     }
@@ -143,7 +145,7 @@ final class LoadStatistics {
     }
 
     static Histogram createHistogram() {
-        return new Histogram(FAILURE_MICROS, SIGNIFICANT_DIGITS);
+        return new Histogram(LatencySummary.FAILURE_MARKER, SIGNIFICANT_DIGITS);
     }
 
     private static long getClientCpuNanos() {

@@ -34,12 +34,12 @@ public record PhaseResult(
     public String formatLine() {
         String serverCpu = serverCpuMicrosPerRequest > 0 ? "server %.2f, ".formatted(serverCpuMicrosPerRequest) : "";
         return "%-26s %6.1f s %,9.0f/s".formatted(name, durationSeconds, requestsPerSecond)
-                + " | ms: p50 %.2f, read p99 %.2f, write p99 %.2f, p99.9 %.2f, max %.0f"
+                + " | ms: p50 %s, read p99 %s, write p99 %s, p99.9 %s, max %.0f"
                         .formatted(
-                                all.p50Millis(),
-                                reads.p99Millis(),
-                                writes.p99Millis(),
-                                all.p999Millis(),
+                                LatencySummary.formatPercentile("%.2f", all.p50Millis()),
+                                LatencySummary.formatPercentile("%.2f", reads.p99Millis()),
+                                LatencySummary.formatPercentile("%.2f", writes.p99Millis()),
+                                LatencySummary.formatPercentile("%.2f", all.p999Millis()),
                                 all.maxMillis())
                 + " | CPU us/request: %sclient %.2f | steal %.1f%%"
                         .formatted(serverCpu, clientCpuMicrosPerRequest, stealPercent)

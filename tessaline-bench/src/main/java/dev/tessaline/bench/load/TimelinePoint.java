@@ -12,7 +12,8 @@ import org.HdrHistogram.Histogram;
  * The requests that completed in the interval that ended {@code seconds} after the creation of the generator.
  *
  * @param failures counts by error category and node
- * @param histogram the latencies in microseconds, as a compressed HdrHistogram in Base64
+ * @param histogram the latencies in microseconds, as a compressed HdrHistogram in Base64, in which {@link
+ *     LatencySummary#FAILURE_MARKER} stands for a failed request
  */
 public record TimelinePoint(
         double seconds, long failureCount, Map<String, Long> failures, LatencySummary latency, String histogram) {

@@ -17,9 +17,11 @@ import org.jfree.chart.JFreeChart;
 import org.jfree.chart.axis.LogAxis;
 import org.jfree.chart.axis.NumberAxis;
 import org.jfree.chart.axis.NumberTickUnit;
+import org.jfree.chart.plot.IntervalMarker;
 import org.jfree.chart.plot.ValueMarker;
 import org.jfree.chart.plot.XYPlot;
 import org.jfree.chart.renderer.xy.XYLineAndShapeRenderer;
+import org.jfree.chart.ui.Layer;
 import org.jfree.chart.ui.LengthAdjustmentType;
 import org.jfree.chart.ui.RectangleAnchor;
 import org.jfree.chart.ui.RectangleInsets;
@@ -62,11 +64,18 @@ final class LatencyPlot {
         series.addSeries(createSeries("p99", points, LatencySummary::p99Millis));
         series.addSeries(createSeries("p50", points, LatencySummary::p50Millis));
 
-        NumberAxis timeAxis = new NumberAxis("time (s)");
+        NumberAxis timeAxis = new NumberAxis("time (s); requests failed in the shaded intervals");
         timeAxis.setAutoRangeIncludesZero(false);
         XYPlot plot = new XYPlot(series, timeAxis, createLatencyAxis(), new XYLineAndShapeRenderer(true, false));
         for (int index = 0; index < markers.size(); index++) {
             plot.addDomainMarker(createMarker(markers.get(index), index % LABEL_ROW_COUNT));
+        }
+        for (int index = 0; index < points.size(); index++) {
+            if (points.get(index).failureCount() > 0) {
+                double startSeconds = index == 0 ? 0 : points.get(index - 1).seconds();
+                plot.addDomainMarker(
+                        new IntervalMarker(startSeconds, points.get(index).seconds(), Color.PINK), Layer.BACKGROUND);
+            }
         }
         JFreeChart chart = new JFreeChart(plot);
         chart.setBackgroundPaint(Color.WHITE);
@@ -74,7 +83,7 @@ final class LatencyPlot {
     }
 
     private static LogAxis createLatencyAxis() {
-        LogAxis axis = new LogAxis("latency (ms; a failed request counts as 60,000)");
+        LogAxis axis = new LogAxis("latency (ms)");
         axis.setTickUnit(new NumberTickUnit(1));
         axis.setNumberFormatOverride(new DecimalFormat("#,##0.#"));
         axis.setUpperMargin(0.25);
@@ -84,7 +93,11 @@ final class LatencyPlot {
     private static XYSeries createSeries(
             String name, List<TimelinePoint> points, ToDoubleFunction<LatencySummary> percentile) {
         XYSeries series = new XYSeries(name);
-        points.forEach(point -> series.add(point.seconds(), percentile.applyAsDouble(point.latency())));
+        for (TimelinePoint point : points) {
+            double millis = percentile.applyAsDouble(point.latency());
+            // NaN leaves a gap in the line.
+            series.add(point.seconds(), Double.isInfinite(millis) ? Double.NaN : millis);
+        }
         return series;
     }
 

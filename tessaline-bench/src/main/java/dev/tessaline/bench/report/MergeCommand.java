@@ -101,11 +101,11 @@ public final class MergeCommand implements Callable<Integer> {
             TimelinePoint merged = timeline.mergePoints(phase.startSeconds(), endSeconds);
             steady = steady == null ? merged.latency() : steady;
             System.out.printf(
-                    "%s, %.0f s: %,.0f/s, p50 %.1f ms, %s%n",
+                    "%s, %.0f s: %,.0f/s, p50 %s, %s%n",
                     phase.name(),
                     durationSeconds,
                     (merged.latency().count() - merged.failureCount()) / durationSeconds,
-                    merged.latency().p50Millis(),
+                    LatencySummary.formatPercentile("%.1f ms", merged.latency().p50Millis()),
                     TARGET.formatResult(timeline, phase.startSeconds(), endSeconds, steady));
             if (merged.failureCount() > 0) {
                 System.out.println("    " + merged.failures());

@@ -23,6 +23,8 @@ import picocli.CommandLine.Option;
 public final class RunOptions {
     static final Gson GSON = new GsonBuilder()
             .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
+            .registerTypeAdapter(double.class, new FailedPercentileAdapter())
+            .registerTypeAdapter(Double.class, new FailedPercentileAdapter().nullSafe())
             .setPrettyPrinting()
             .create();
 

@@ -88,6 +88,7 @@ final class CrashScenarios {
         load.beginEvent(label + " returns", LatencyTarget.RESTART);
         load.restartAndSettle();
         load.expectNoFailures(label + " restarts");
+        load.recordRecovery();
     }
 
     /** Lets writes reach only the first two racks, and then kills {@code node} and the second rack. */

@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The load of a scenario: where clients send it, and what each of its phases must show. */
 final class ScenarioLoad {
@@ -26,7 +28,9 @@ final class ScenarioLoad {
     private final LoadGenerator generator;
     private final LatencyEvents events;
     private final List<String> problems = new ArrayList<>();
-    private List<NodeProcess> avoidedNodes = List.of();
+    private final FailureTable failureTable = new FailureTable();
+    /** The addresses of the nodes at which requests may fail. */
+    private Set<String> affectedTargets = Set.of();
 
     ScenarioLoad(
             ScenarioRunner.Settings settings,
@@ -73,9 +77,19 @@ final class ScenarioLoad {
 
     /** Excuses failures at {@code nodes}. Unless clients follow the slot map alone, they use only the other present members. */
     void avoidNodes(List<NodeProcess> nodes) throws InterruptedException {
-        avoidedNodes = nodes;
+        affectedTargets =
+                nodes.stream().map(node -> node.getAddress().toString()).collect(Collectors.toSet());
         driver.setHosts(cluster.getAddressesExcept(nodes));
         Thread.sleep(DRAIN_DURATION);
+    }
+
+    /** Stops excusing failures at the avoided nodes, which have returned. */
+    void recordRecovery() {
+        affectedTargets = Set.of();
+    }
+
+    void printFailures() {
+        failureTable.getRows().forEach(System.out::println);
     }
 
     void restartAndSettle() throws IOException, InterruptedException {
@@ -108,13 +122,14 @@ final class ScenarioLoad {
     /** Ends a phase in which requests may have failed, and waits for them so that none counts toward the next phase. */
     PhaseResult allowFailures(String phaseName) {
         PhaseResult phase = generator.stopLoad(phaseName);
+        failureTable.addPhase(phase, affectedTargets);
         start();
         return phase;
     }
 
     /** Like {@link #allowFailures}, but the next phase begins only once every key has been read successfully. */
     void allowFailuresUntilReadable(String phaseName) {
-        generator.stopLoad(phaseName);
+        failureTable.addPhase(generator.stopLoad(phaseName), affectedTargets);
         generator.readBackKeys();
         start();
     }
@@ -126,9 +141,9 @@ final class ScenarioLoad {
     }
 
     private void checkNoFailures(PhaseResult phase) {
+        failureTable.addPhase(phase, affectedTargets);
         boolean survivorFailed = phase.failures().keySet().stream()
-                .anyMatch(
-                        failure -> avoidedNodes.stream().noneMatch(node -> failure.endsWith(" " + node.getAddress())));
+                .anyMatch(failure -> !affectedTargets.contains(FailureTable.getTarget(failure)));
         expectThat(!survivorFailed, "requests failed in phase '%s': %s".formatted(phase.name(), phase.failures()));
     }
 }

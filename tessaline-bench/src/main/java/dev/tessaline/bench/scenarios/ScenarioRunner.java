@@ -75,9 +75,9 @@ public final class ScenarioRunner {
         events.endEvent();
         LatencySummary steady = load.expectNoFailures("steady").all();
         System.out.printf(
-                "RESULT steady: p99 %.1f ms, p99.9 %.1f ms; %s%n",
-                steady.p99Millis(),
-                steady.p999Millis(),
+                "RESULT steady: p99 %s, p99.9 %s; %s%n",
+                LatencySummary.formatPercentile("%.1f ms", steady.p99Millis()),
+                LatencySummary.formatPercentile("%.1f ms", steady.p999Millis()),
                 ResourceUse.read(testbed).formatSince(start));
         for (Scenario scenario : scenarios) {
             runScenario(scenario);
@@ -93,6 +93,7 @@ public final class ScenarioRunner {
             load.hold();
         }
         load.stop();
+        load.printFailures();
         return load.getProblems();
     }
 

@@ -36,6 +36,20 @@ class LatencyTargetTest {
                 .contains("MISSED");
     }
 
+    @Test
+    void ranksFailuresAboveEveryLatencyWithoutGivingThemOne() {
+        Timeline timeline = new Timeline(List.of(
+                createPoint(1, 500, 995),
+                createPoint(1, LatencySummary.FAILURE_MARKER, 5),
+                createPoint(2, 750, 980),
+                createPoint(2, LatencySummary.FAILURE_MARKER, 20)));
+
+        assertThat(new LatencyTarget(0, 1, 2).formatResult(timeline, 0, 2, STEADY))
+                .contains("worst p99 failed", "MISSED", "p99.9 failed")
+                .endsWith(": 0.5 failed");
+        assertThat(timeline.mergePoints(0, 2).latency().maxMillis()).isEqualTo(0.75);
+    }
+
     private static TimelinePoint createPoint(double seconds, long latencyMicros, long requestCount) {
         Histogram micros = LoadStatistics.createHistogram();
         micros.recordValueWithCount(latencyMicros, requestCount);

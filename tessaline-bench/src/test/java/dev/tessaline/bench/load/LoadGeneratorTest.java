@@ -98,6 +98,7 @@ class LoadGeneratorTest {
                     .containsExactly(Map.entry("NOQUORUM at memory", phase.all().count()));
             assertThat(phase.requestsPerSecond()).isZero();
             assertThat(phase.isP99Within(10_000)).isFalse();
+            assertThat(phase.formatLine()).contains("p50 failed,", "write p99 failed,", "max 0 ");
             assertThat(generator.finishReport().violations())
                     .extracting(Violation::kind)
                     .containsOnly(Violation.Kind.REFUSED_WRITE_APPLIED);

@@ -109,7 +109,7 @@ class DiskFaultIT {
                 .contains("the disk of n3 refuses writes");
         cluster.getNode(1).pause();
         PhaseResult phase = generator.runPhase("no quorum", new Pacing.OpenLoop(50), Duration.ofSeconds(2));
-        assertThat(phase.writes().p50Millis()).isGreaterThan(LatencySummary.FAILURE_MILLIS - 100);
+        assertThat(phase.writes().p50Millis()).isEqualTo(LatencySummary.FAILED);
         cluster.getNode(1).resume();
         setFileSizeLimit("unlimited");
 
