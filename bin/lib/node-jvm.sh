@@ -96,6 +96,8 @@ add_node_jvm_options() {
   direct_mib=$((memory_mib / 8 > MIN_DIRECT_MIB ? memory_mib / 8 : MIN_DIRECT_MIB))
   direct_mib=$((direct_mib + $(get_tls_buffer_mib "$@")))
   jvm_options+=("-Xmx${heap_mib}m" "-XX:MaxDirectMemorySize=${direct_mib}m" -XX:+ExitOnOutOfMemoryError)
+  # A thread that logs through the JVM, also to a file that the operator names, must not wait for the destination.
+  jvm_options+=(-Xlog:async -XX:AsyncLogBufferSize=512k)
   if ((memory_mib <= C1_ONLY_MAX_MIB)); then
     # The optimizing compiler's arenas would take such a node over 256 MB resident.
     jvm_options+=(-XX:TieredStopAtLevel=1)

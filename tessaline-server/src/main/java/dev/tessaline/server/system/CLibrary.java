@@ -9,9 +9,9 @@ import java.lang.invoke.MethodHandle;
 public final class CLibrary {
     private CLibrary() {}
 
-    public static MethodHandle link(String name, FunctionDescriptor descriptor) {
+    public static MethodHandle link(String name, FunctionDescriptor descriptor, Linker.Option... options) {
         Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
     }
 
     public static Object invoke(MethodHandle function, Object... arguments) {
