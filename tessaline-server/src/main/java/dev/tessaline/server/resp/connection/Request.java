@@ -2,13 +2,13 @@ package dev.tessaline.server.resp.connection;
 
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.ReservationKeys;
+import dev.tessaline.core.replication.command.Decimals;
 import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.server.resp.protocol.Arguments;
 import dev.tessaline.server.resp.protocol.BufferBudget.Priority;
 import dev.tessaline.server.resp.protocol.CommandException;
-import dev.tessaline.server.resp.protocol.Decimals;
 import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.protocol.ReplyEncoder;
 import dev.tessaline.server.resp.protocol.ReplyWriter;

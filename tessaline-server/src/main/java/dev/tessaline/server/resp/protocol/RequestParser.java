@@ -1,5 +1,6 @@
 package dev.tessaline.server.resp.protocol;
 
+import dev.tessaline.core.replication.command.Decimals;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.resp.protocol.BufferBudget.Priority;
 import dev.tessaline.server.system.HeapPages;

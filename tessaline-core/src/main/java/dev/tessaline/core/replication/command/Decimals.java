@@ -1,4 +1,4 @@
-package dev.tessaline.server.resp.protocol;
+package dev.tessaline.core.replication.command;
 
 import java.util.OptionalLong;
 

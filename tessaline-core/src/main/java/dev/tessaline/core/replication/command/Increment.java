@@ -1,0 +1,28 @@
+package dev.tessaline.core.replication.command;
+
+import dev.tessaline.core.replication.KeyState;
+import dev.tessaline.core.replication.KeyUpdate;
+import dev.tessaline.core.replication.UpdateResult;
+import dev.tessaline.core.replication.UpdateTime;
+import java.nio.charset.StandardCharsets;
+import java.util.OptionalLong;
+
+/** INCRBY. A key without a value counts as 0, and the expiry is kept. The number of the result is the new value. */
+public record Increment(long amount) implements KeyUpdate {
+    @Override
+    public UpdateResult apply(KeyState state, UpdateTime time) {
+        byte[] value = state.getValue();
+        OptionalLong oldNumber = value == null ? OptionalLong.of(0) : Decimals.parseLong(value, 0, value.length);
+        if (oldNumber.isEmpty()) {
+            return UpdateResult.ofError("value is not an integer or out of range");
+        }
+        long newNumber;
+        try {
+            newNumber = Math.addExact(oldNumber.getAsLong(), amount);
+        } catch (ArithmeticException _) {
+            return UpdateResult.ofError("increment or decrement would overflow");
+        }
+        byte[] newValue = Long.toString(newNumber).getBytes(StandardCharsets.US_ASCII);
+        return UpdateResult.ofChange(state.withValue(newValue, state.getExpiresAtMillis(), time), newNumber);
+    }
+}

@@ -1,0 +1,132 @@
+package dev.tessaline.core.replication.command;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.replication.Expiry;
+import dev.tessaline.core.replication.KeyState;
+import dev.tessaline.core.replication.UpdateResult;
+import dev.tessaline.core.replication.UpdateTime;
+import dev.tessaline.core.replication.command.ConditionalSet.Condition;
+import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.time.TimeBounds;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class KeyUpdatesTest {
+    private static final UpdateTime TIME = new UpdateTime(TimeBounds.ofExact(5_000_000), 9000);
+    private static final long EXPIRES_AT_MILLIS = 7000;
+    private static final byte[] NEW_VALUE = "new".getBytes(UTF_8);
+
+    @ParameterizedTest
+    @CsvSource({
+        "ALWAYS, , 1",
+        "ALWAYS, old, 1",
+        "NX, , 1",
+        "NX, '', 0",
+        "XX, , 0",
+        "XX, '', 1",
+        "old, old, 1",
+        "old, older, 0",
+        "'', '', 1",
+        "'', , 0"
+    })
+    void setStoresOnlyIfItsConditionIsSatisfied(String conditionText, String oldValue, int expectedNumber) {
+        Condition condition = switch (conditionText) {
+            case "ALWAYS" -> Condition.ALWAYS;
+            case "NX" -> Condition.IF_ABSENT;
+            case "XX" -> Condition.IF_PRESENT;
+            default -> Condition.ofEquality(conditionText.getBytes(UTF_8));
+        };
+        KeyState state = createState(oldValue);
+
+        UpdateResult result = new ConditionalSet(NEW_VALUE, condition, Expiry.NONE, true).apply(state, TIME);
+
+        assertThat(result.number()).isEqualTo(expectedNumber);
+        assertThat(result.value()).isEqualTo(state.getValue());
+        if (expectedNumber == 0) {
+            assertThat(result.newState()).isNull();
+        } else {
+            assertNewState(result, "new", VersionedValue.NO_EXPIRY);
+        }
+    }
+
+    @Test
+    void setReplacesOrKeepsTheExpiry() {
+        assertNewState(applySet(Expiry.ofTimeToLive(100), "old"), "new", 5100);
+        assertNewState(applySet(Expiry.ofUnixTime(100), "old"), "new", 100);
+        assertNewState(applySet(null, "old"), "new", EXPIRES_AT_MILLIS);
+        assertNewState(applySet(null, null), "new", VersionedValue.NO_EXPIRY);
+        assertThat(applySet(null, "old").value()).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0, 1, 1",
+        "-1, 1, 0",
+        "9223372036854775806, 1, 9223372036854775807",
+        "-1, -9223372036854775807, -9223372036854775808"
+    })
+    void incrementKeepsTheExpiry(String oldValue, long amount, long expectedNumber) {
+        UpdateResult result = new Increment(amount).apply(createState(oldValue), TIME);
+
+        assertThat(result.number()).isEqualTo(expectedNumber);
+        assertNewState(result, Long.toString(expectedNumber), EXPIRES_AT_MILLIS);
+    }
+
+    @Test
+    void absentKeyCountsAsZeroOrEmpty() {
+        assertNewState(new Increment(-5).apply(createState(null), TIME), "-5", VersionedValue.NO_EXPIRY);
+        assertNewState(new Append(new byte[0]).apply(createState(null), TIME), "", VersionedValue.NO_EXPIRY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " 1", "1 ", "+1", "01", "-0", "-", "1.0", "1e3", "9223372036854775808"})
+    void incrementRefusesAValueThatIsNoInteger(String oldValue) {
+        assertError(new Increment(1).apply(createState(oldValue), TIME), "value is not an integer or out of range");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9223372036854775807, 1", "-9223372036854775808, -1", "-1, -9223372036854775808"})
+    void incrementRefusesAnOverflow(String oldValue, long amount) {
+        assertError(new Increment(amount).apply(createState(oldValue), TIME), "increment or decrement would overflow");
+    }
+
+    @Test
+    void appendKeepsTheExpiry() {
+        UpdateResult result = new Append(NEW_VALUE).apply(createState("old"), TIME);
+
+        assertThat(result.number()).isEqualTo(6);
+        assertNewState(result, "oldnew", EXPIRES_AT_MILLIS);
+    }
+
+    @Test
+    void appendStopsAtTheValueLimit() {
+        var append = new Append(new byte[(8 << 20) - 1]);
+
+        assertThat(append.apply(createState("a"), TIME).number()).isEqualTo(8 << 20);
+        assertError(append.apply(createState("ab"), TIME), "string exceeds maximum allowed size (8388608 bytes)");
+    }
+
+    private static UpdateResult applySet(Expiry expiry, String oldValue) {
+        return new ConditionalSet(NEW_VALUE, Condition.ALWAYS, expiry, false).apply(createState(oldValue), TIME);
+    }
+
+    private static KeyState createState(String value) {
+        return KeyState.of(
+                value == null ? null : new VersionedValue(new Version(1, 1), value.getBytes(UTF_8), EXPIRES_AT_MILLIS));
+    }
+
+    private static void assertNewState(UpdateResult result, String expectedValue, long expectedExpiresAtMillis) {
+        assertThat(result.newState().getValue()).isEqualTo(expectedValue.getBytes(UTF_8));
+        assertThat(result.newState().getExpiresAtMillis()).isEqualTo(expectedExpiresAtMillis);
+    }
+
+    private static void assertError(UpdateResult result, String expectedMessage) {
+        assertThat(result.error()).isEqualTo(expectedMessage);
+        assertThat(result.newState()).isNull();
+    }
+}
