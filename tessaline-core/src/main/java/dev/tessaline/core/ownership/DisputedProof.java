@@ -30,8 +30,10 @@ record DisputedProof(
             return;
         }
         context.environment().log().warn("the restart proof has lapsed: other racks show that this machine was paused");
+        // A range that votes during the detection has caught up from both witnesses, which proves it unless it is
+        // fenced.
         table.updateRanges(
-                findNonVotingRanges(),
+                findRanges(range -> !range.isVoting() || range.isFenced()),
                 range -> range.setRecord(range.getRecord().adjustForStart(StartMode.UNPROVED)));
         if (context.settings().diskTrust() == DiskTrust.ALWAYS) {
             confirmation.confirmDisk();
@@ -41,13 +43,8 @@ record DisputedProof(
 
     private void endPauseDetection() {
         context.bootClock().endPauseDetection();
-        table.updateRanges(findNonVotingRanges(), _ -> {});
+        table.updateRanges(findRanges(range -> !range.isVoting()), _ -> {});
         committer.requestCycle();
-    }
-
-    /** A range that votes during the detection has caught up from both witnesses. */
-    private RangeSet findNonVotingRanges() {
-        return findRanges(range -> !range.isVoting());
     }
 
     private void markRangesProved() {

@@ -13,6 +13,7 @@ import dev.tessaline.core.ownership.peer.CopyCensus;
 import dev.tessaline.core.ownership.peer.DescriptorExchange;
 import dev.tessaline.core.ownership.peer.RangeClient;
 import dev.tessaline.core.ownership.peer.RangeServer;
+import dev.tessaline.core.ownership.persistence.ProcessChain;
 import dev.tessaline.core.ownership.persistence.RangeProof;
 import dev.tessaline.core.ownership.persistence.RangeRecord;
 import dev.tessaline.core.ownership.persistence.RangeRecordCodec;
@@ -135,6 +136,7 @@ public final class OwnershipService {
             RangeSet salvagedRanges,
             BootClockCheck bootClock,
             Runnable onDurable) {
+        ProcessRef process = new ProcessRef(local.id(), local.processId());
         OwnershipContext context = new OwnershipContext(
                 settings,
                 environment,
@@ -143,7 +145,8 @@ public final class OwnershipService {
                 new StoreMonitor(environment.loop(), metadataStore, barrier),
                 bootClock,
                 localProcess,
-                new ProcessRef(local.id(), local.processId()),
+                process,
+                new ProcessChain(metadataStore, process, settings.diskTrust().hasPredecessorEnded(mode)),
                 local.rack(),
                 relocated,
                 mode == StartMode.STALE,

@@ -2,7 +2,6 @@ package dev.tessaline.core.ownership;
 
 import static dev.tessaline.core.ownership.OwnershipScenario.KEY;
 import static dev.tessaline.core.ownership.OwnershipScenario.LONG_WAIT;
-import static dev.tessaline.core.ownership.OwnershipScenario.RACK_A;
 import static dev.tessaline.core.ownership.OwnershipScenario.TOKEN;
 import static dev.tessaline.core.ownership.OwnershipScenario.getEntry;
 import static dev.tessaline.core.ownership.OwnershipScenario.isVoting;
@@ -115,7 +114,7 @@ class FullDiskScenarioTest {
 
     @Test
     void wipedWitnessIsRebuiltAfterTheClaimantReboots() {
-        Map<String, Integer> valueIds = stallTakeoverFromFullOwner();
+        Map<String, Integer> valueIds = scenario.stallTakeoverFromFullOwner();
         successor.restartWithDisk(SimulatedDisk::discardProof);
         scenario.ownerB.restartWithDisk(SimulatedDisk::wipe);
         owner.getDisk().setOnReserve(false);
@@ -128,7 +127,7 @@ class FullDiskScenarioTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void claimIsWithdrawnWhileAWitnessIsDown(boolean claimantReboots) {
-        Map<String, Integer> valueIds = stallTakeoverFromFullOwner();
+        Map<String, Integer> valueIds = scenario.stallTakeoverFromFullOwner();
         scenario.ownerB.crash();
         scenario.network.heal();
         if (claimantReboots) {
@@ -143,7 +142,7 @@ class FullDiskScenarioTest {
 
     @Test
     void claimIsWithdrawnWhenTheClaimantIsFull() {
-        stallTakeoverFromFullOwner();
+        scenario.stallTakeoverFromFullOwner();
         successor.getDisk().setOnReserve(true);
         owner.getDisk().setOnReserve(false);
         cluster.runFor(LONG_WAIT);
@@ -155,7 +154,7 @@ class FullDiskScenarioTest {
     /** Otherwise a snapshot of the claimant could withdraw the claim with the other witness, after it had acknowledged writes. */
     @Test
     void claimantVotesOnlyOnceBothWitnessesHoldItsEntry() {
-        stallTakeoverFromFullOwner();
+        scenario.stallTakeoverFromFullOwner();
         scenario.network.heal();
         scenario.network.drop(matchRequests(successor, RangeRequest.Kind.RECORD_ENTRY)
                 .and(packet -> packet.involvesHost(scenario.ownerC.getHost())));
@@ -171,7 +170,7 @@ class FullDiskScenarioTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void restoredClaimantThatHadVotedDoesNotReviveTheOldOwner(boolean witnessIsWiped) {
-        stallTakeoverFromFullOwner();
+        scenario.stallTakeoverFromFullOwner();
         DiskImage imageWithClaim = successor.getDisk().getImage().copy();
         owner.crash();
         scenario.network.heal();
@@ -209,20 +208,5 @@ class FullDiskScenarioTest {
         }
         assertThat(getEntry(owner).pending()).isNull();
         assertThat(scenario.countEvents(OwnershipEvent.HANDOFF_STARTED)).isEqualTo(handoffCount);
-    }
-
-    /** Returns the id of each key's value. The owner has missed all of them. */
-    private Map<String, Integer> stallTakeoverFromFullOwner() {
-        owner.getDisk().setOnReserve(true);
-        Map<String, Integer> valueIds = scenario.writeKeys(scenario.ownerB);
-        owner.restart();
-        cluster.runFor(Duration.ofSeconds(5));
-        scenario.network.drop(matchTransferRequests(successor));
-        cluster.leave(owner.getName());
-        cluster.runUntil(
-                "rack a is fenced",
-                () -> scenario.ownerC.getState(TOKEN).descriptor().isFenced(RACK_A));
-        cluster.runFor(Duration.ofSeconds(1));
-        return valueIds;
     }
 }

@@ -118,6 +118,20 @@ final class OwnershipScenario {
         node.restart();
     }
 
+    /** Makes the successor of {@link #ownerA} claim the key. Returns the id of each key's value; the owner has missed all. */
+    Map<String, Integer> stallTakeoverFromFullOwner() {
+        ownerA.getDisk().setOnReserve(true);
+        Map<String, Integer> valueIds = writeKeys(ownerB);
+        ownerA.restart();
+        cluster.runFor(Duration.ofSeconds(5));
+        network.drop(matchTransferRequests(getSuccessor(ownerA)));
+        cluster.leave(ownerA.getName());
+        cluster.runUntil(
+                "rack a is fenced", () -> ownerC.getState(TOKEN).descriptor().isFenced(RACK_A));
+        cluster.runFor(Duration.ofSeconds(1));
+        return valueIds;
+    }
+
     /** Returns what the running {@code node} has on disk for the key. */
     static RangeRecord getRecord(SimulatedNode node) {
         return RangeRecordCodec.loadRecords(node.getHost().getProcess().getMetadataStore())

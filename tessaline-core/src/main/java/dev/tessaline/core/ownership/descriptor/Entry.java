@@ -38,6 +38,14 @@ public record Entry(
         return new Entry(Epoch.GENESIS, owner, null, ProcessRef.NONE);
     }
 
+    /**
+     * Returns the entry with which a claimant gives {@code term} to the voting process {@code owner}. It reserves the next
+     * sequence number, which tells it from the first entry of a takeover.
+     */
+    public static Entry createWithdrawal(Term term, ProcessRef owner) {
+        return new Entry(new Epoch(term, 0), owner.node(), null, owner, new Epoch(term, 1));
+    }
+
     private static Entry createVoid(Epoch epoch, @Nullable Epoch reservedEpoch) {
         return new Entry(epoch, NodeId.NONE, null, ProcessRef.NONE, reservedEpoch);
     }
@@ -53,6 +61,11 @@ public record Entry(
 
     public boolean isVoid() {
         return owner.equals(NodeId.NONE);
+    }
+
+    /** Returns whether this entry comes from {@link #createWithdrawal}. */
+    public boolean isWithdrawal() {
+        return epoch.sequence() == 0 && reservedEpoch != null;
     }
 
     /** Returns whether this entry has a higher epoch than {@code other}, or the same epoch and other contents. */

@@ -3,8 +3,6 @@ package dev.tessaline.core.ownership.procedure;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ownership.descriptor.Claim;
 import dev.tessaline.core.ownership.descriptor.Entry;
-import dev.tessaline.core.ownership.descriptor.Epoch;
-import dev.tessaline.core.ownership.descriptor.ProcessRef;
 import dev.tessaline.core.ownership.message.RangeReport;
 import dev.tessaline.core.ownership.message.RangeRequest;
 import dev.tessaline.core.ownership.peer.OwnerLocator;
@@ -27,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The owner has missed no store that its rack acknowledged. A takeover votes only once both witnesses hold its entry, so a
  * witness that still accepts the claim shows that it never did, even if the claimant's disk was restored. A clone of the owner,
  * or the maker of a lower claim, that reaches this witness later learns of the claim, and its replies then count for nothing.
+ * It stays unproved, so it needs both witnesses even if a restored claimant withdraws the claim a second time, in its favour.
  */
 final class ClaimWithdrawal implements RangeProcedure {
     private final OwnershipContext context;
@@ -42,24 +41,29 @@ final class ClaimWithdrawal implements RangeProcedure {
     @Override
     public void reconcileRange(LocalRange range) {
         Claim claim = findWithdrawableClaim(range);
-        ProcessRef owner = claim == null ? null : pollForVotingOwner(range);
+        RangeReport owner = claim == null ? null : pollForVotingOwner(range);
         RangeWork work = range.getWork();
         if (claim == null || owner == null) {
             work.resetTimeout(RangeWork.Timeout.BLOCKED_CLAIM);
             return;
         }
         RecordProgress progress = locator.sendRecord(range, new RangeRequest.RecordClaim(claim));
-        if (progress.isFullyRecorded()
-                && progress.witnesses().stream().allMatch(Witness::voting)
-                && context.store().isStoring()) {
+        boolean witnessesVote =
+                progress.isFullyRecorded() && progress.witnesses().stream().allMatch(Witness::voting);
+        // Without both witnesses, an unproved owner would stop voting, and a rack that is being rebuilt needs its vote.
+        if (witnessesVote ? context.store().isStoring() : owner.record().isUnproved()) {
             work.resetTimeout(RangeWork.Timeout.BLOCKED_CLAIM);
         } else if (work.awaitTimeout(
                         RangeWork.Timeout.BLOCKED_CLAIM, context.settings().witnessTimeout())
                 && progress.hasUnfencedVoter(range.getDescriptor())) {
-            context.events().recordEvent(OwnershipEvent.CLAIM_WITHDRAWN, owner.node());
-            range.setEntry(
-                    new Entry(new Epoch(claim.term(), 0), owner.node(), null, owner),
-                    range.isVoting() ? Stage.UNRECORDED : Stage.GRANTING);
+            context.events()
+                    .recordEvent(OwnershipEvent.CLAIM_WITHDRAWN, owner.process().node());
+            Entry entry = Entry.createWithdrawal(claim.term(), owner.process());
+            if (range.isVoting()) {
+                range.mergeDescriptor(range.getDescriptor().withEntry(context.rack(), entry));
+            } else {
+                range.setEntry(entry, Stage.GRANTING);
+            }
         }
     }
 
@@ -80,9 +84,9 @@ final class ClaimWithdrawal implements RangeProcedure {
                 .orElse(null);
     }
 
-    private @Nullable ProcessRef pollForVotingOwner(LocalRange range) {
+    private @Nullable RangeReport pollForVotingOwner(LocalRange range) {
         if (range.isVoting()) {
-            return context.process();
+            return range.createReport(false);
         }
         Entry entry = range.getEntry();
         RangeReport report = client.askPeer(range, entry.owner(), range.createExchangeRequest());
@@ -93,7 +97,7 @@ final class ClaimWithdrawal implements RangeProcedure {
                         && entry.pending() == null
                         && report.record().descriptor().isFenced(context.rack())
                         && !client.isSilent(range, entry.owner())
-                ? report.process()
+                ? report
                 : null;
     }
 }

@@ -22,7 +22,15 @@ public enum DiskTrust {
 
     /** Returns the part of {@code record} that a process with this setting trusts if it starts in {@code mode}. */
     public RangeRecord adjustRecord(RangeRecord record, StartMode mode) {
-        boolean reliesOnProof = mode == StartMode.INTACT || mode == StartMode.DISPUTED;
-        return record.adjustForStart(this == NEVER && reliesOnProof ? StartMode.UNPROVED : mode);
+        return record.adjustForStart(this == NEVER && hasProof(mode) ? StartMode.UNPROVED : mode);
+    }
+
+    /** Returns whether a process with this setting that starts in {@code mode} rules out that it is a clone. */
+    public boolean hasPredecessorEnded(StartMode mode) {
+        return this == ALWAYS || (this == WITH_PROOF && hasProof(mode));
+    }
+
+    private static boolean hasProof(StartMode mode) {
+        return mode == StartMode.INTACT || mode == StartMode.DISPUTED;
     }
 }

@@ -128,9 +128,12 @@ public final class LocalRange {
         return getDescriptor().isFenced(context.rack());
     }
 
-    /** Returns whether this owner has the first entry of a term, and may not vote until {@link EntryRecorder} has recorded it. */
+    /** Returns whether this owner has the first entry of a takeover, and may not vote until that is recorded. */
     public boolean isOpeningTerm() {
-        return !voting && getStage() == Stage.UNRECORDED && getEntry().epoch().sequence() == 0;
+        return !voting
+                && getStage() == Stage.UNRECORDED
+                && getEntry().epoch().sequence() == 0
+                && !getEntry().isWithdrawal();
     }
 
     public boolean isLocalTarget() {
@@ -269,8 +272,11 @@ public final class LocalRange {
         advanceEntry(context.process().node(), null, null);
     }
 
+    /** A fenced range stays unproved, because a withdrawal may yet reinstate the process of which this one is a clone. */
     public void startVoting() {
-        setRecord(record.asProved());
+        if (!isFenced()) {
+            setRecord(record.asProved());
+        }
         voting = true;
         dirty = true;
         uncommitted = true;
@@ -286,17 +292,27 @@ public final class LocalRange {
         RangeDescriptor merged = getDescriptor().merge(other).withEntry(context.rack(), entry);
         if (superseded && isWithdrawalEntry(entry)) {
             setRecord(record.withStage(Stage.UNRECORDED).withDescriptor(merged));
-            if (!voting) {
-                // The claimant saw another process vote, of which this one may be a clone.
-                setRecord(record.adjustForStart(StartMode.UNPROVED));
-                needsRestartEntry = true;
-            }
+            catchUpUnlessProved(entry.author());
             return;
         }
         if (superseded && getRole() == Role.OWNER) {
             context.events().recordEvent(OwnershipEvent.ROLE_SUPERSEDED, entry.owner());
         }
         setRecord(record.withStage(superseded ? Stage.NONE : getStage()).withDescriptor(merged));
+    }
+
+    /**
+     * A withdrawal supersedes the entries of all processes of this node, including one that has replaced this process. Only its
+     * {@code author} and that process's successors therefore keep their proof, and only with a proof does this one go on voting.
+     */
+    private void catchUpUnlessProved(ProcessRef author) {
+        if (!context.processChain().contains(author)) {
+            setRecord(record.adjustForStart(StartMode.UNPROVED));
+        }
+        if (!voting || record.isUnproved() || context.bootClock().isDetectingPause()) {
+            voting = false;
+            needsRestartEntry = true;
+        }
     }
 
     /** Returns whether {@code entry} is the step 3 entry of the handoff in which this node is PENDING. */
@@ -306,13 +322,13 @@ public final class LocalRange {
                 && entry.epoch().equals(getEntry().getNextEpoch());
     }
 
-    /** Returns whether {@code entry} comes from a {@link ClaimWithdrawal} in favour of this owner. */
+    /** Returns whether {@code entry} withdraws a claim in favour of this owner. Release 0.6.0 does not mark such entries. */
     private boolean isWithdrawalEntry(Entry entry) {
         return getRole() == Role.OWNER
                 && context.isLocal(entry.owner())
                 && entry.epoch().sequence() == 0
                 && entry.epoch().isAbove(getEntry().epoch())
-                && (!voting || entry.author().equals(context.process()));
+                && (entry.isWithdrawal() || !voting || entry.author().equals(context.process()));
     }
 
     private Entry selectLocalEntry(Entry received) {

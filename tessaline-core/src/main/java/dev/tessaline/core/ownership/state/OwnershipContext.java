@@ -2,6 +2,7 @@ package dev.tessaline.core.ownership.state;
 
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.ownership.descriptor.ProcessRef;
+import dev.tessaline.core.ownership.persistence.ProcessChain;
 import dev.tessaline.core.ownership.settings.OwnershipSettings;
 import dev.tessaline.core.ownership.status.OwnershipEvents;
 import dev.tessaline.core.ring.ClusterView;
@@ -28,6 +29,7 @@ public record OwnershipContext(
         BootClockCheck bootClock,
         LocalProcess localProcess,
         ProcessRef process,
+        ProcessChain processChain,
         int rack,
         boolean relocated,
         boolean startedStale,

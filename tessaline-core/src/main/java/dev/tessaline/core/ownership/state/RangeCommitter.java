@@ -1,7 +1,9 @@
 package dev.tessaline.core.ownership.state;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ownership.persistence.RangeRecord;
 import dev.tessaline.core.ownership.persistence.RangeRecordCodec;
 import dev.tessaline.core.ring.Interval;
@@ -112,11 +114,18 @@ public final class RangeCommitter {
         List<Interval<RangeRecord>> records = mapRanges(changedRanges, LocalRange::getRecord);
         List<Interval<ReplicaState>> states = mapRanges(changedRanges, LocalRange::createReplicaState);
         table.deactivateIdleRanges();
+        MetadataBatch batch =
+                records.isEmpty() ? new MetadataBatch() : RangeRecordCodec.encodeChanges(durableRecords, records);
+        context.processChain()
+                .addChanges(
+                        batch,
+                        changedRanges.stream().anyMatch(range -> range.getRole() == Role.OWNER && range.isFenced())
+                                && context.localProcess().isActive(FeatureLevel.LEVEL_5));
         if (changedRanges.isEmpty()) {
-            finishCycle(effects);
+            persistBatch(batch, () -> finishCycle(effects));
             return;
         }
-        persistBatch(RangeRecordCodec.encodeChanges(durableRecords, records), () -> {
+        persistBatch(batch, () -> {
             durableRecords = durableRecords.withIntervals(records);
             publishedRanges.publish(publishedRanges.getSnapshot().withIntervals(states));
             barrier.runAfterPendingWrites(() -> finishCycle(effects));
