@@ -62,8 +62,8 @@ class MessageFuzzTest {
     private static final int SEED_COUNT = Integer.getInteger("fuzz.seedCount", 16);
     private static final int TYPE_COUNT = 256;
 
-    /** The disk check of release 0.4.0, the load poll, which only the server starts, and the census of a recovery. */
-    private static final List<Integer> RARE_EMPTY_REQUEST_TYPES = List.of(50, 41, 51);
+    /** The load poll, which only the server starts, and the census of a recovery. */
+    private static final List<Integer> RARE_EMPTY_REQUEST_TYPES = List.of(41, 51);
 
     /** The padded load poll, and the padded ping of a probe. */
     private static final List<Integer> PADDED_REQUEST_TYPES = List.of(44, 165);

@@ -1,7 +1,6 @@
 package dev.tessaline.core.node.admin;
 
 import dev.tessaline.core.liveness.MembershipService;
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Sender;
 import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.node.context.ControlContext;
@@ -268,7 +267,7 @@ public final class NodeAdmin {
         Member requester = membership.getMember(sender.getNodeId());
         if (!lifecycle.isStarted() || requester == null) {
             reply.accept(RangeSet.EMPTY);
-        } else if (context.localProcess().isActive(FeatureLevel.LEVEL_4)) {
+        } else {
             context.rpc()
                     .call(
                             NodeMessages.GET_RECOVERY_REQUEST,
@@ -277,8 +276,6 @@ public final class NodeAdmin {
                             RECOVER_TIMEOUT,
                             (_, requestedRanges) -> reply.accept(
                                     services.getOwnership().recoverRanges(ranges.intersect(requestedRanges))));
-        } else {
-            reply.accept(services.getOwnership().recoverRanges(ranges));
         }
     }
 
@@ -305,7 +302,6 @@ public final class NodeAdmin {
     /** Lets {@code local} win its sets back and ends its replacement, unless another holder of them has cancelled its own leave meanwhile. */
     private Member raisePrecedence(Member local) {
         if (!(local.tokens() instanceof TokenSets sets)
-                || !context.localProcess().isActive(FeatureLevel.LEVEL_4)
                 || membership.getMembers().stream()
                         .anyMatch(other -> other.rack() == local.rack()
                                 && sets.overlapsWith(other.tokens())

@@ -4,7 +4,6 @@ import dev.tessaline.core.health.HealthReport;
 import dev.tessaline.core.health.Measure;
 import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.health.ReplicaProbe;
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.node.context.ControlContext;
 import dev.tessaline.core.node.status.ReplicaFault;
@@ -22,17 +21,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Decides which of the members that answer a status poll work as replicas. It asks the participants of some ranges for a {@link
  * ReplicaProbe}, and whatever they do not prove is a {@link ReplicaFault}. Confined to the control loop.
- *
- * <p>A member of an earlier release cannot be asked. Its links are probed from the other end if possible, and otherwise its own health
- * report decides.
  */
 final class ReplicaVerifier {
     /** Ten requests per millisecond keep the replies within a default UDP receive buffer. */
@@ -68,15 +61,12 @@ final class ReplicaVerifier {
      */
     void findFaults(
             Map<Member, List<Member>> peersByMember,
-            Function<NodeId, HealthReport> reports,
             Lane lane,
             Duration memberInterval,
             Consumer<List<ReplicaFault>> onComplete) {
-        List<Member> probedMembers = peersByMember.keySet().stream()
-                .filter(member -> supportsProbe(reports.apply(member.id())))
-                .toList();
+        List<Member> probedMembers = List.copyOf(peersByMember.keySet());
         Map<NodeId, ReplicaProbe.Result> results = new HashMap<>();
-        Runnable finish = () -> onComplete.accept(evaluateResults(peersByMember, reports, results));
+        Runnable finish = () -> onComplete.accept(evaluateResults(peersByMember, results));
         if (probedMembers.isEmpty()) {
             finish.run();
             return;
@@ -144,65 +134,29 @@ final class ReplicaVerifier {
     }
 
     private List<ReplicaFault> evaluateResults(
-            Map<Member, List<Member>> peersByMember,
-            Function<NodeId, HealthReport> reports,
-            Map<NodeId, ReplicaProbe.Result> results) {
+            Map<Member, List<Member>> peersByMember, Map<NodeId, ReplicaProbe.Result> results) {
         List<ReplicaFault> faults = new ArrayList<>();
         peersByMember.forEach((member, peers) -> {
-            HealthReport report = reports.apply(member.id());
             ReplicaProbe.Result result = results.get(member.id());
-            if (result == null && supportsProbe(report)) {
+            if (result == null) {
                 faults.add(new ReplicaFault(member, null, member.name() + " did not answer the probe"));
-            } else if (result == null ? isSyncStalled(report) : !result.writeDurable()) {
+            } else if (!result.writeDurable()) {
                 faults.add(new ReplicaFault(
                         member,
                         null,
                         "the disk of %s completed no write within %d ms"
                                 .formatted(member.name(), probeTimeout.toMillis())));
             } else {
-                boolean missed = result == null && isMissedByProbe(member, peersByMember, results);
-                Set<NodeId> reachedIds = result == null ? Set.of() : Set.copyOf(result.reachedPeers());
+                Set<NodeId> reachedIds = Set.copyOf(result.reachedPeers());
                 for (Member peer : peers) {
-                    boolean probed = result != null || supportsProbe(reports.apply(peer.id()));
-                    if (result == null
-                            ? !probed && reportsUnreachable(report, peer)
-                            : !reachedIds.contains(peer.id())) {
+                    if (!reachedIds.contains(peer.id())) {
                         faults.add(new ReplicaFault(
                                 member, peer, "%s does not reach %s over TCP".formatted(member.name(), peer.name())));
-                    } else if (missed && !probed) {
-                        faults.add(new ReplicaFault(
-                                member,
-                                peer,
-                                "%s misses a peer, and its release cannot prove that it reaches %s"
-                                        .formatted(member.name(), peer.name())));
                     }
                 }
             }
         });
         return faults;
-    }
-
-    /** Returns whether a peer of {@code member} has pinged it in vain, and reaches some other member. */
-    private static boolean isMissedByProbe(
-            Member member, Map<Member, List<Member>> peersByMember, Map<NodeId, ReplicaProbe.Result> results) {
-        return peersByMember.getOrDefault(member, List.of()).stream()
-                .filter(peer -> peersByMember.getOrDefault(peer, List.of()).contains(member))
-                .flatMap(peer -> Stream.ofNullable(results.get(peer.id())))
-                .anyMatch(result -> !result.reachedPeers().isEmpty()
-                        && !result.reachedPeers().contains(member.id()));
-    }
-
-    /** Earlier releases name the silent peers only in the text of the problem, after "from". */
-    private static boolean reportsUnreachable(HealthReport report, Member peer) {
-        return report.problems().stream()
-                .filter(problem -> problem.kind() == ProblemKind.NODE_UNREACHABLE)
-                .anyMatch(problem -> Pattern.compile("(from|,) " + Pattern.quote(peer.name()) + ",")
-                        .matcher(problem.cause())
-                        .find());
-    }
-
-    private static boolean supportsProbe(HealthReport report) {
-        return report.getMeasureOrZero(Measure.SUPPORTED_FEATURE_LEVEL) >= FeatureLevel.LEVEL_4.getNumber();
     }
 
     private boolean isSyncStalled(HealthReport report) {

@@ -186,7 +186,6 @@ final class StatusCollector {
         Lane lane = services.getPeerStatus().hasRefutedVerdict() ? Lane.CONTROL : Lane.DATAGRAM;
         verifier.findFaults(
                 peersByMember,
-                reports,
                 lane,
                 stoppedNames.isEmpty()
                         ? ReplicaVerifier.PARTNER_PROBE_INTERVAL

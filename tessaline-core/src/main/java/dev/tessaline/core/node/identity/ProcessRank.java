@@ -26,7 +26,7 @@ public record ProcessRank(Authority authority, long startGeneration, long proces
         /** It has every store that the node acknowledged, and is catching up. */
         PROVED_OWNER(2),
         VOTING_OWNER(3),
-        /** It has never had all the node's ranges, so an earlier process may be alone in having the others. Since level 4. */
+        /** It has never had all the node's ranges, so an earlier process may be alone in having the others. */
         PARTIAL_OWNER(1);
 
         private final int order;

@@ -17,11 +17,7 @@ public final class OwnershipRpc {
     public static final RpcMethod<Empty, Digest> GET_DIGEST =
             new RpcMethod<>(49, Lane.DATAGRAM, Empty::decode, Digest::decode);
 
-    /** Answered only by a node that cannot store records, and asked only below feature level 3. */
-    public static final RpcMethod<Empty, Empty> CHECK_FULL_DISK =
-            new RpcMethod<>(50, Lane.DATAGRAM, Empty::decode, Empty::decode);
-
-    /** Asks for the ranges of which the receiver may hold records, in any role. Since level 4. */
+    /** Asks for the ranges of which the receiver may hold records, in any role. */
     public static final RpcMethod<Empty, RangeSet> LIST_COPIES =
             new RpcMethod<>(51, Lane.CONTROL, Empty::decode, RangeSet::decode);
 

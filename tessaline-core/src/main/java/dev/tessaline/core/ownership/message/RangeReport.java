@@ -13,9 +13,9 @@ import dev.tessaline.core.wire.WireWriter;
  * The durable state of one process for a range, as it tells it to a peer.
  *
  * @param accepted in a reply to a Record request, whether the entry or claim was accepted
- * @param storing whether the process can store more records; always true below feature level 3
- * @param deferring whether the process is the range's target and asks the owner not to start the handoff yet; never below level 3
- * @param startedStale whether the process started on a blank, corrupt or outdated data directory; never below level 4
+ * @param storing whether the process can store more records
+ * @param deferring whether the process is the range's target and asks the owner not to start the handoff yet
+ * @param startedStale whether the process started on a blank, corrupt or outdated data directory; release 0.6.0 reads it
  */
 public record RangeReport(
         ProcessRef process,

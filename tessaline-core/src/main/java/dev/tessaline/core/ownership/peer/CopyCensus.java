@@ -1,6 +1,5 @@
 package dev.tessaline.core.ownership.peer;
 
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.MemberPoll;
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.ownership.message.OwnershipRpc;
@@ -52,9 +51,6 @@ public final class CopyCensus {
 
     /** Asks the members that have not answered yet, and returns them. */
     public List<NodeId> pollMissingMembers() {
-        if (!isSupported()) {
-            return List.of();
-        }
         List<Member> missingMembers = listPeers()
                 .filter(member -> !copiesById.containsKey(member.id()))
                 .toList();
@@ -69,14 +65,8 @@ public final class CopyCensus {
         return missingMembers.stream().map(Member::id).toList();
     }
 
-    /** Returns the members of {@code rack} that may hold a part of {@code tokens}. Below level 4, those are all. */
+    /** Returns the members of {@code rack} that may hold a part of {@code tokens}. */
     public List<NodeId> listHolders(TokenRange tokens, int rack) {
-        if (!isSupported()) {
-            return listPeers()
-                    .filter(member -> member.rack() == rack)
-                    .map(Member::id)
-                    .toList();
-        }
         return holdersByRange.computeIfAbsent(tokens, this::findHolders).stream()
                 .filter(id -> !context.isInOtherRack(id, rack))
                 .toList();
@@ -93,9 +83,5 @@ public final class CopyCensus {
     private Stream<Member> listPeers() {
         return context.clusterView().getMembers().stream()
                 .filter(member -> !member.state().isDeparted() && !context.isLocal(member.id()));
-    }
-
-    private boolean isSupported() {
-        return context.localProcess().isActive(FeatureLevel.LEVEL_4);
     }
 }

@@ -34,7 +34,6 @@ public final class RangeClient {
     private final RangeTable table;
     private final RangeCommitter committer;
     private final Rpc rpc;
-    private final FullDiskDetector fullDisks;
     private final Map<NodeId, List<QueuedRequest>> queuedRequests = new LinkedHashMap<>();
     private long lastCallId = NO_CALL;
 
@@ -45,12 +44,6 @@ public final class RangeClient {
         this.table = table;
         this.committer = committer;
         this.rpc = rpc;
-        this.fullDisks = new FullDiskDetector(context, rpc);
-    }
-
-    /** Returns whether the author of {@code report} is known to be unable to store records. */
-    public boolean pollForFullDisk(RangeReport report) {
-        return fullDisks.pollForFullDisk(report);
     }
 
     /** As {@link #askPeer(LocalRange, NodeId, int, RangeRequest)}, for a peer of the local rack. */

@@ -5,6 +5,6 @@ public enum RangeProof {
     PROVED,
     /** Loaded from an unproved directory, and neither caught up from both witnesses nor confirmed by an operator since. */
     UNPROVED,
-    /** Like UNPROVED, but also proved once peers show that the boot clock has not stopped. Written from level 3 on. */
+    /** Like UNPROVED, but also proved once peers show that the boot clock has not stopped. */
     DISPUTED
 }

@@ -1,6 +1,5 @@
 package dev.tessaline.core.ownership.procedure;
 
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ownership.descriptor.Claim;
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.message.RangeReport;
@@ -70,10 +69,7 @@ final class ClaimWithdrawal implements RangeProcedure {
     /** Only the lowest claim of the rack qualifies, because an entry closes all claims up to its term. */
     private @Nullable Claim findWithdrawableClaim(LocalRange range) {
         List<Claim> ownClaims = range.getRecord().ownClaims();
-        // Earlier releases count the reply of a replica that knows itself fenced.
-        if (ownClaims.isEmpty()
-                || range.getWork().takeover instanceof TakeoverState.Recovering
-                || !context.localProcess().isActive(FeatureLevel.LEVEL_3)) {
+        if (ownClaims.isEmpty() || range.getWork().takeover instanceof TakeoverState.Recovering) {
             return null;
         }
         return range.getDescriptor().claims().stream()

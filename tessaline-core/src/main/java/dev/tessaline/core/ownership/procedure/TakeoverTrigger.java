@@ -87,7 +87,7 @@ final class TakeoverTrigger implements RangeProcedure {
         if (report == null
                 || report.voting()
                 || client.isSilent(range, range.getEntry().owner())
-                || !client.pollForFullDisk(report)
+                || report.storing()
                 || !context.store().isStoring()) {
             range.getWork().resetTimeout(RangeWork.Timeout.NON_VOTING_OWNER);
             return false;

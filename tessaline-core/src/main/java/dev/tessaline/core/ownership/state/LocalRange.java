@@ -1,6 +1,5 @@
 package dev.tessaline.core.ownership.state;
 
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.Epoch;
 import dev.tessaline.core.ownership.descriptor.ProcessRef;
@@ -192,16 +191,14 @@ public final class LocalRange {
     }
 
     public RangeReport createReport(boolean accepted) {
-        boolean flagsSupported = context.localProcess().isActive(FeatureLevel.LEVEL_3);
-        boolean storing = context.store().isStoring() || !flagsSupported;
         return new RangeReport(
                 context.process(),
                 record,
                 voting,
                 accepted,
-                storing,
-                flagsSupported && isDeferringHandoff(),
-                context.startedStale() && context.localProcess().isActive(FeatureLevel.LEVEL_4));
+                context.store().isStoring(),
+                isDeferringHandoff(),
+                context.startedStale());
     }
 
     /** Returns whether this target has yet to admit the handoff of the range. */
