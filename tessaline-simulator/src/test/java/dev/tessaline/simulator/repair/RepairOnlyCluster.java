@@ -21,10 +21,13 @@ import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TestClusterView;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Cancellable;
+import dev.tessaline.core.store.ChangeHistory;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.RecordExtension;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.store.WriteInfo;
 import dev.tessaline.simulator.environment.SimulatedHost;
 import dev.tessaline.simulator.environment.SimulatedLoop;
 import dev.tessaline.simulator.environment.SimulatedProcess;
@@ -37,6 +40,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Hosts that run nothing but a {@link RepairService}. The test plays the ownership protocol and the clients. */
 final class RepairOnlyCluster {
@@ -193,6 +197,18 @@ final class RepairOnlyCluster {
         long timestampMicros =
                 SimulatedHost.START_WALL_TIME_MICROS + simulation.getScheduler().getTimeNanos() / 1000;
         return new Version(timestampMicros, ++writeCount);
+    }
+
+    /** Returns the record that a proposal for an absent key stores. {@code value} is null for a DEL. */
+    VersionedValue createProposal(byte @Nullable [] value) {
+        Version ballot = createVersion();
+        var history = new ChangeHistory(Version.NONE, Version.NONE, List.of(new ChangeHistory.Change(ballot, null, 0)));
+        return new VersionedValue(
+                ballot,
+                value,
+                VersionedValue.NO_EXPIRY,
+                new RecordExtension(
+                        ballot, WriteInfo.ofBlindWrite(new Version(ballot.timestampMicros() - 1, 0)), history));
     }
 
     void writeValues(IntStream keyIndexes, Replica... replicas) {

@@ -1,0 +1,57 @@
+# Promises in transfers, repair and purging
+
+## Problem
+
+[Conditional writes](conditional-writes.md) are Paxos per key, and Paxos is safe only if an acceptor never forgets a promise. Here acceptors are
+replaced all the time: by a handoff, a takeover, or a rebuild after a wiped disk. And purging exists in order to forget keys.
+
+## A promise is part of the record
+
+| Option | Verdict |
+|---|---|
+| A table of promises with a transfer of its own | Every move would need a second snapshot, second cursors and a second argument for why nothing is missed. Not built. |
+| Drop promises in a move, and fence old ballots by the range's epoch | Every restart changes an epoch, and ballots would have to carry it through write-backs and repair. Not built. |
+| The promise is a field of the record, and a key with nothing else has a placeholder | Chosen. A prepare is a store, so the argument that a new owner has every store of a quorum covers it. The ownership protocol did not change. |
+
+Fingerprints and `RecordHeader.changes` include the promise, so most of repair needed nothing. Reading every path found four places that did.
+
+| Place | What would have gone wrong | Test |
+|---|---|---|
+| `ChangeMerger` looked up only the last listed change of each key | A log may report a prepare without its record. With the entries (value, promise), a replica that had the promise skipped the value and moved its cursor past it. It now combines the entries. | `PromiseRepairTest` |
+| `RecordBatch` admitted a record by its version's timestamp | That of a placeholder is 0. It now counts as old as its promise. | `PromiseRepairTest` |
+| The sweeper turned every candidate into a tombstone | A live value with an open promise is a candidate too, and would have been deleted. `PurgeProtocol.Request` now rejects such a tombstone as well. | `PromisePurgeTest` |
+| Purge rounds built tombstones from the version alone | They replace the record, so the floor and the changes that a retry looks for were lost. | `PromisePurgeTest` |
+
+The simulated disk logs a prepare as a bare placeholder, the less convenient of the two forms that a store may choose.
+
+## Closing abandoned promises
+
+A coordinator that dies after its prepare leaves an open promise. The key's next request closes it, but a key may get none, and a placeholder would then stay forever.
+Erasing it after a timeout is unsafe, since the accept may only be delayed. So the sweeper reads the key through its node's coordinator. That is an ordinary `GET`, so
+closing adds no protocol and nothing to prove.
+
+The first plan made a record due at its promise's timestamp. That fails in both directions. A report's ballot ignores cluster time, so a running proposal can look hours old.
+A coordinator with a wrong clock leaves a promise that is not due for years. An open promise is therefore always a candidate, and the sweeper measures the age itself: it keeps
+the fingerprints of its previous sweep, at most 4,096 per sector, with the monotonic time at which it first found each. A restart only begins the 60 s again.
+
+Reading every open promise at once, without an age, would be correct too. But each sweep would then add a reader to every key that has a proposal in flight.
+
+The limits (four reads at a time, 400 per second and node) are chosen, not measured. Each read may hold a value of 8 MiB.
+
+Closing a far-future promise of an absent key leaves a far-future tombstone, which stays until its time, like that of a `DEL` from the same clock.
+
+## Erasing the hidden records of 0.6.0
+
+Their keys carry the hash tag of the key that they describe, so they are spread over all slots and no range deletion reaches them.
+
+| Option | Verdict |
+|---|---|
+| Delete them through purge rounds | Needs all three replicas and two more writes each, and many have a report history, which is never purged. |
+| A compaction filter | Covers neither the log nor the simulator, and a cold table may never be compacted. |
+| Each replica scans its headers once | Chosen. Nothing reads the records at level 5, so replicas may differ meanwhile. |
+
+Only the receiver filters, in `LocalCopy.mergeRecords`. Filtering the source's scans and hashes too would save some bytes during one upgrade, but a chunk must hold a record to name its
+position. A comparison that finds hidden records fetches and drops them once, and then has its cursor, so the difference causes no further traffic.
+
+No marker says that a cluster was created at level 5. A node that starts at that level scans at once, finds its store empty, and records the scan as finished.
+A node that sees the level rise first waits 60 s for stores and purge rounds of level 4. A hidden record that arrives even later stays, and costs its bytes.
