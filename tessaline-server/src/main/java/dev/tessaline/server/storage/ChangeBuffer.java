@@ -3,7 +3,6 @@ package dev.tessaline.server.storage;
 import dev.tessaline.core.store.PackedRecords;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.RecordHeader;
-import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
@@ -39,7 +38,10 @@ final class ChangeBuffer {
             incoming.setKey(header.key());
             incoming.setAbsent();
             boolean sideRows = readPresent();
-            if (!present.isAbsent() && !decodePresent().supersedes(header)) {
+            // A prepare may have arrived since the caller read the header.
+            if (!present.isAbsent()
+                    && !present.hasOpenPromise()
+                    && !decodePresent().supersedes(header)) {
                 logWriter.addEntry(incoming, incoming.getValueBytes(), 0, sideRows);
             }
         }
@@ -47,29 +49,41 @@ final class ChangeBuffer {
 
     private void addMerge(byte[] valueSource, int valueOffset) throws IOException {
         boolean sideRows = readPresent();
-        if (present.isAbsent()
-                || incoming.getVersion().replacesUnchanged(present.getVersion())
-                || resolveConflict(sideRows)
-                || (incoming.needsValueComparison(present) && hasHigherValue(valueSource, valueOffset))) {
+        if (present.isAbsent() || incoming.getVersion().replacesUnchanged(present.getVersion())) {
+            incoming.setExtension(incoming.getExtension().inheritPromise(present.getExtension()));
             logWriter.addEntry(incoming, valueSource, valueOffset, sideRows);
+        } else if (incoming.supersedes(present)
+                || (incoming.needsValueComparison(present) && hasHigherValue(valueSource, valueOffset))) {
+            inheritFrom(present, incoming);
+            logWriter.addEntry(incoming, valueSource, valueOffset, sideRows);
+        } else if (incoming.changes(present)) {
+            updatePresent(sideRows);
         }
     }
 
-    /** Applies the whole merge rule, and returns whether {@link #incoming} wins. Either record may inherit a report history. */
-    private boolean resolveConflict(boolean sideRows) throws IOException {
-        RecordHeader header = Objects.requireNonNull(incoming.toHeader());
-        RecordHeader presentHeader = decodePresent();
-        if (header.supersedes(presentHeader)) {
-            Version version = header.version().inheritReportHistory(presentHeader.version());
-            incoming.setVersion(version.timestampMicros(), version.writeId(), header.expiresAtMillis());
-            return true;
+    /** Logs what {@link #present} inherits from {@link #incoming}, which it supersedes. A prepare never copies the value. */
+    private void updatePresent(boolean sideRows) throws IOException {
+        present.copyKey(incoming);
+        inheritFrom(incoming, present);
+        if (present.isTombstone()) {
+            logWriter.addEntry(present, present.getValueBytes(), 0, sideRows);
+        } else if (!present.getExtension().isNone()) {
+            var _ = present.prepareValue(0);
+            logWriter.addHeaderUpdate(present, sideRows);
+        } else {
+            // The data format may be older than header updates.
+            present.shareValue(Objects.requireNonNull(readPresentRecord().value()));
+            logWriter.addEntry(present, present.getValueBytes(), 0, sideRows);
         }
-        if (header.changes(presentHeader)) {
-            VersionedValue winner = readPresentRecord();
-            RecordBuffer rewritten = RecordBuffer.of(header.key(), winner.inheritReportHistory(header.version()));
-            logWriter.addEntry(rewritten, rewritten.getValueBytes(), 0, sideRows);
-        }
-        return false;
+    }
+
+    /** Gives {@code winner} the report history and the promise of {@code loser}, and keeps its value. */
+    private static void inheritFrom(RecordBuffer loser, RecordBuffer winner) {
+        VersionedValue merged = Objects.requireNonNull(winner.toRecord())
+                .inheritReportHistory(loser.getVersion())
+                .inheritPromise(loser.getExtension());
+        winner.setVersion(merged.version().timestampMicros(), merged.version().writeId(), merged.expiresAtMillis());
+        winner.setExtension(merged.extension());
     }
 
     /** Returns whether {@link #incoming}, whose header equals the present one, wins by its value. */

@@ -73,7 +73,9 @@ final class ExpiryThrottle {
             var _ = records.readHeader(offset, record);
             long dueMillis = RecordHeader.computePurgeDueMillis(
                     record.getVersion(), record.isTombstone(), record.getExpiresAtMillis());
-            count += dueMillis < record.getTimestampMicros() / 1000 + MAX_LIFETIME_MILLIS ? 1 : 0;
+            count += !record.isPlaceholder() && dueMillis < record.getTimestampMicros() / 1000 + MAX_LIFETIME_MILLIS
+                    ? 1
+                    : 0;
         }
         return count;
     }

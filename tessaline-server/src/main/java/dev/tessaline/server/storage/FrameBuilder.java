@@ -30,6 +30,7 @@ final class FrameBuilder {
     private int payloadBytes;
     private long headerBytes;
     private int largeValueBytes;
+    private boolean extended;
 
     /** @param maxHeaderBytes the space that one frame may take in the {@link HeaderLog} */
     FrameBuilder(RingLog log, long maxHeaderBytes) {
@@ -47,6 +48,7 @@ final class FrameBuilder {
         payloadBytes = 0;
         headerBytes = 0;
         largeValueBytes = 0;
+        extended = false;
     }
 
     long getPayloadOffset() {
@@ -65,9 +67,13 @@ final class FrameBuilder {
         return keyCount > 0;
     }
 
-    boolean hasSpace(int keyLength, int valueLength) {
+    boolean hasExtensions() {
+        return extended;
+    }
+
+    boolean hasSpace(int entryBytes) {
         return payloadBytes == 0
-                || (payloadBytes + LogEntry.computeSizeBytes(keyLength, valueLength) <= MAX_SHARED_FRAME_BYTES
+                || (payloadBytes + entryBytes <= MAX_SHARED_FRAME_BYTES
                         && headerBytes < maxHeaderBytes
                         && keyCount < MAX_KEY_COUNT);
     }
@@ -76,14 +82,20 @@ final class FrameBuilder {
     void addEntry(RecordBuffer record, byte[] valueSource, int valueOffset, boolean replacesSideRows) {
         long offset = payloadOffset + payloadBytes;
         LogEntry.write(buffer, offset, record, valueSource, valueOffset, replacesSideRows);
-        payloadBytes += LogEntry.computeSizeBytes(record.getKeyLength(), record.getValueLength());
-        headerBytes += HeaderLog.computeSizeBytes(record.getKeyLength());
+        payloadBytes += LogEntry.getSizeBytes(buffer, offset);
+        headerBytes += HeaderLog.computeSizeBytes(LogEntry.getHeaderBytes(buffer, offset));
+        extended |= !record.getExtension().isNone();
         largeValueBytes += RowCodec.isLarge(record.getValueLength()) ? record.getValueLength() : 0;
         int cell = findCell(record);
         if (cells[cell] == NOT_FOUND) {
             occupiedCells[keyCount++] = cell;
         }
         cells[cell] = (int) offset;
+    }
+
+    /** Makes the latest entry of {@code key}, which has an empty value, a header update. */
+    void markHeaderUpdate(RecordBuffer key) {
+        LogEntry.markHeaderUpdate(buffer, findEntry(key));
     }
 
     void addRangeErasure(TokenRange range) {

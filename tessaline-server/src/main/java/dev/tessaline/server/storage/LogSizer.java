@@ -83,7 +83,7 @@ final class LogSizer {
         long target = log.getHead() + settings.getCheckpointBytes();
         long tail = headers.getTail();
         for (long address = headers.getHead();
-                address < tail && target < limit && !hot.isLatest(address);
+                address < tail && target < limit && !hot.isLive(address);
                 address = headers.getNextAddress(address)) {
             if (headers.isFrameStart(address)) {
                 target = Math.max(target, headers.getFramePosition(address));
@@ -113,7 +113,7 @@ final class LogSizer {
                 end = headers.getFramePosition(address);
             }
             entryCount++;
-            liveCount += hot.isLatest(address) ? 1 : 0;
+            liveCount += hot.isLive(address) ? 1 : 0;
         }
         return end;
     }
@@ -191,7 +191,7 @@ final class LogSizer {
             for (int index = 0; index < runLength && address < start + strideBytes; index++) {
                 int entryBytes = headers.getEntryBytes(address);
                 sampleBytes += entryBytes;
-                liveBytes += headers.isSmallRecord(address) && hot.isLatest(address) ? entryBytes : 0;
+                liveBytes += headers.isSmallRecord(address) && hot.isLive(address) ? entryBytes : 0;
                 address = headers.getNextAddress(address);
             }
         }

@@ -1,5 +1,6 @@
 package dev.tessaline.server.storage;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.server.storage.directory.DataDirectory;
@@ -41,6 +42,7 @@ final class LogWriter {
 
     private final RecordDatabase records;
     private final RingLog log;
+    private final DataDirectory directory;
     private final DiskSpace space;
     private final Executor checkpointThread;
     private final Executor syncThread;
@@ -67,6 +69,7 @@ final class LogWriter {
         this.syncThread = syncThread;
         this.records = records;
         this.checkpointThread = checkpointThread;
+        this.directory = directory;
         space = directory.getSpace();
         log = records.hot().getLog();
         populator = new MemoryPopulator(records, checkpointThread);
@@ -103,14 +106,20 @@ final class LogWriter {
     /** The parameters are those of {@link LogEntry#write}. */
     void addEntry(RecordBuffer record, byte[] valueSource, int valueOffset, boolean replacesSideRows)
             throws IOException {
-        if (!frame.hasSpace(record.getKeyLength(), record.getValueLength())) {
+        if (!frame.hasSpace(LogEntry.estimateSizeBytes(record))) {
             appendFrame();
         }
         frame.addEntry(record, valueSource, valueOffset, replacesSideRows);
     }
 
+    /** Adds an entry that gives the present value of the key of {@code record} the header of that, whose value is empty. */
+    void addHeaderUpdate(RecordBuffer record, boolean replacesSideRows) throws IOException {
+        addEntry(record, record.getValueBytes(), 0, replacesSideRows);
+        frame.markHeaderUpdate(record);
+    }
+
     void addRangeErasure(TokenRange range) throws IOException {
-        if (!frame.hasSpace(0, 0)) {
+        if (!frame.hasSpace(LogEntry.computeSizeBytes(0, 0))) {
             appendFrame();
         }
         frame.addRangeErasure(range);
@@ -120,6 +129,9 @@ final class LogWriter {
     void appendFrame() throws IOException {
         if (frame.hasKeys()) {
             space.checkNotFull();
+        }
+        if (frame.hasExtensions()) {
+            directory.upgradeFormat(FeatureLevel.LEVEL_5);
         }
         long head = log.getHead();
         sizer.adjustSize(frame);

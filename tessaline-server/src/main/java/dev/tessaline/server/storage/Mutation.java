@@ -34,7 +34,7 @@ sealed interface Mutation {
         }
     }
 
-    /** Erases each record that does not supersede its header. */
+    /** Erases each record that neither supersedes its header nor has an open promise. */
     record Purge(List<RecordHeader> headers) implements OfRecords {
         @Override
         public int getKeyCount() {

@@ -23,7 +23,8 @@ public final class OfflineReader {
     private OfflineReader() {}
 
     /**
-     * Passes the header of each record to {@code action}, in token order. Damage may be reported after the readable records.
+     * Passes the header of each record to {@code action}, in token order. A key that has only a promise has no
+     * record. Damage may be reported after the readable records.
      *
      * @throws IOException if {@code path} is not a data directory, or is locked, damaged or owned by another user
      */
@@ -32,20 +33,25 @@ public final class OfflineReader {
             throw new IOException("%s is not a data directory: it has no FORMAT file".formatted(path));
         }
         checkOwner(path);
+        Consumer<RecordHeader> recordAction = header -> {
+            if (!header.isPlaceholder()) {
+                action.accept(header);
+            }
+        };
         try (DataDirectory directory = DataDirectory.open(path)) {
             RocksDatabase.loadNativeLibrary(directory.getRoot());
             checkExists(directory.getLogFile());
             checkExists(directory.getTablesDirectory().resolve("CURRENT"));
             try (RecordDatabase records = RecordDatabase.open(directory, StorageSettings.DEFAULT)) {
                 Page<RecordHeader> page = records.scan(ScanKind.HEADERS, TokenRange.ALL, null, PAGE_SIZE);
-                page.items().forEach(action);
+                page.items().forEach(recordAction);
                 while (!page.complete()) {
                     page = records.scan(
                             ScanKind.HEADERS,
                             TokenRange.ALL,
                             page.items().getLast().key(),
                             PAGE_SIZE);
-                    page.items().forEach(action);
+                    page.items().forEach(recordAction);
                 }
                 checkComplete(directory, records);
             }

@@ -75,7 +75,7 @@ final class StateLoader {
 
     /**
      * Reads the header of the stored record with the key of {@code incoming} into {@code present}. A cold record counts as
-     * absent if {@code incoming} has a record that is known to replace it.
+     * absent if {@code incoming} has a record that is known to replace it, and to inherit nothing.
      *
      * @return whether the cold store may hold side rows for the key
      */
@@ -96,15 +96,18 @@ final class StateLoader {
     private KeyState readColdState(RecordBuffer incoming) throws IOException {
         // Once the group has written the key, a checkpoint can make the preloaded state outdated.
         KeyState state = coldStates.isEmpty() ? null : coldStates.remove(incoming.toKey());
-        if (state != null) {
-            return state;
+        if (state == null) {
+            if (!records.mayBeCold(incoming.getToken()) || replacesColdRecord(incoming)) {
+                return KeyState.ABSENT;
+            }
+            Key key = incoming.toKey();
+            state = records.cold().getReader().getCachedState(key);
+            state = state != null ? state : records.cold().getReader().readState(key);
         }
-        if (!records.mayBeCold(incoming.getToken()) || replacesColdRecord(incoming)) {
-            return KeyState.ABSENT;
+        if (!state.hasPromise() && supersedesColdRecord(incoming)) {
+            records.cold().recordPromiseMiss(incoming.getToken());
         }
-        Key key = incoming.toKey();
-        state = records.cold().getReader().getCachedState(key);
-        return state != null ? state : records.cold().getReader().readState(key);
+        return state;
     }
 
     private void collectColdKeys(PackedRecords packed, List<Key> coldKeys) {
@@ -135,6 +138,10 @@ final class StateLoader {
     }
 
     private boolean replacesColdRecord(RecordBuffer incoming) {
+        return supersedesColdRecord(incoming) && !records.cold().mayHoldPromise(incoming.getToken());
+    }
+
+    private boolean supersedesColdRecord(RecordBuffer incoming) {
         return !incoming.isAbsent() && records.cold().isReplacedBy(incoming.getVersion());
     }
 

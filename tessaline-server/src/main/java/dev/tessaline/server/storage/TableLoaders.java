@@ -1,5 +1,6 @@
 package dev.tessaline.server.storage;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.core.store.KeyedValue;
@@ -113,6 +114,9 @@ final class TableLoaders implements Closeable {
 
         private List<KeyedValue> addRecords(List<KeyedValue> batch) throws IOException {
             health.getSpace().checkNotFull();
+            if (batch.stream().anyMatch(record -> !record.value().extension().isNone())) {
+                health.getDirectory().upgradeFormat(FeatureLevel.LEVEL_5);
+            }
             long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
             return load.addRecords(batch, recentRecords.createFilter(nowMicros));
         }

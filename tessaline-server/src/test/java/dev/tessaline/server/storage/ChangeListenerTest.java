@@ -6,6 +6,7 @@ import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.store.ChangeCursor;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.RecordExtension;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -74,6 +76,30 @@ class ChangeListenerTest {
             }
 
             assertThat(writes).extracting(Write::fingerprint).hasSize(2).doesNotHaveDuplicates();
+        }
+    }
+
+    @Test
+    void reportsTheMergedRecordOfEachHigherPromise() throws IOException {
+        Key key = Key.of("key");
+        VersionedValue value = TestStore.createValue(5, 10);
+        try (var store = openStore()) {
+            store.write(key, value);
+            writes.clear();
+            for (int timestamp : new int[] {7, 6, 8}) {
+                store.write(key, VersionedValue.createPlaceholder(new Version(timestamp, 1)));
+            }
+
+            List<RecordHeader> expected = Stream.of(new Version(7, 1), new Version(8, 1))
+                    .map(promise ->
+                            new KeyedValue(key, value.withExtension(RecordExtension.ofPromise(promise))).getHeader())
+                    .toList();
+            assertThat(readReportedChanges(store)).isEqualTo(expected);
+            assertThat(writes)
+                    .extracting(Write::fingerprint)
+                    .isEqualTo(expected.stream()
+                            .map(RecordHeader::computeFingerprint)
+                            .toList());
         }
     }
 

@@ -6,6 +6,8 @@ import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.core.store.RecordExtension;
+import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.cold.RocksDatabase;
 import dev.tessaline.server.storage.directory.DataDirectory;
@@ -25,6 +27,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads without locks while the log wraps every few commits. */
@@ -37,14 +40,15 @@ class ConcurrentReadTest {
             .sorted()
             .toList();
     private final AtomicLongArray acknowledged = new AtomicLongArray(KEY_COUNT);
+    private final AtomicLongArray promised = new AtomicLongArray(KEY_COUNT);
     private final AtomicBoolean stopped = new AtomicBoolean();
 
     @TempDir
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void readersSeeNoStaleMissingOrTornValue(boolean resizableLog) throws Exception {
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void readersSeeNoStaleMissingOrTornValue(boolean resizableLog, boolean withPrepares) throws Exception {
         try (var store = new TestStore(directory);
                 ExecutorService readers = Executors.newCachedThreadPool()) {
             if (resizableLog) {
@@ -59,7 +63,7 @@ class ConcurrentReadTest {
                 results.add(readers.submit(() -> readUntilStopped(store)));
             }
             try {
-                writeBatches(store);
+                writeBatches(store, withPrepares);
             } finally {
                 stopped.set(true);
             }
@@ -119,7 +123,7 @@ class ConcurrentReadTest {
         }
     }
 
-    private void writeBatches(TestStore store) {
+    private void writeBatches(TestStore store, boolean withPrepares) {
         var random = new SplittableRandom(1);
         for (int timestamp = 1; timestamp < Integer.getInteger("tessaline.storage.batches", 200); timestamp++) {
             VersionedValue value = TestStore.createValue(timestamp, VALUE_BYTES);
@@ -130,13 +134,27 @@ class ConcurrentReadTest {
             for (int index : indexes) {
                 acknowledged.set(index, timestamp);
             }
+            if (withPrepares) {
+                writePrepares(store, random.ints(60, 0, KEY_COUNT).toArray(), timestamp);
+            }
+        }
+    }
+
+    private void writePrepares(TestStore store, int[] indexes, int timestamp) {
+        VersionedValue prepare = VersionedValue.createPlaceholder(new Version(timestamp, 2));
+        store.writeAll(IntStream.of(indexes)
+                .mapToObj(index -> new KeyedValue(keys.get(index), prepare))
+                .toList());
+        for (int index : indexes) {
+            promised.set(index, timestamp);
         }
     }
 
     private void readUntilStopped(TestStore store) {
         for (int index = 0; !stopped.get(); index = (index + 1) % KEY_COUNT) {
             long minTimestamp = acknowledged.get(index);
-            checkValue(store.read(keys.get(index)), minTimestamp);
+            long minPromise = promised.get(index);
+            checkValue(store.read(keys.get(index)), minTimestamp, minPromise);
         }
     }
 
@@ -144,15 +162,19 @@ class ConcurrentReadTest {
         while (!stopped.get()) {
             long[] minTimestamps =
                     IntStream.range(0, KEY_COUNT).mapToLong(acknowledged::get).toArray();
+            long[] minPromises =
+                    IntStream.range(0, KEY_COUNT).mapToLong(promised::get).toArray();
             List<KeyedValue> records = store.scan(TokenRange.ALL, 100_000);
             assertThat(records.stream().map(KeyedValue::key).toList()).isEqualTo(keys);
             IntStream.range(0, KEY_COUNT)
-                    .forEach(index -> checkValue(records.get(index).value(), minTimestamps[index]));
+                    .forEach(index -> checkValue(records.get(index).value(), minTimestamps[index], minPromises[index]));
         }
     }
 
-    private static void checkValue(VersionedValue value, long minTimestamp) {
+    private static void checkValue(VersionedValue value, long minTimestamp, long minPromise) {
+        assertThat(value.extension().promise().timestampMicros()).isGreaterThanOrEqualTo(minPromise);
         assertThat(value.version().timestampMicros()).isGreaterThanOrEqualTo(minTimestamp);
-        assertThat(value).isEqualTo(TestStore.createValue(value.version().timestampMicros(), VALUE_BYTES));
+        assertThat(value.withExtension(RecordExtension.NONE))
+                .isEqualTo(TestStore.createValue(value.version().timestampMicros(), VALUE_BYTES));
     }
 }

@@ -21,13 +21,15 @@ class KilledProcessTest {
     @TempDir
     Path directory;
 
+    private boolean withPromises;
+
     /** Applies the mutations of the model from a given index on, and prints the count after each acknowledgement. */
     static final class Writer {
         private Writer() {}
 
         public static void main(String[] arguments) throws IOException {
             var store = new TestStore(Path.of(arguments[0]));
-            var model = new StoreModel(SEED);
+            var model = new StoreModel(SEED, Boolean.parseBoolean(arguments[2]));
             for (int count = 1; !System.out.checkError(); count++) {
                 Mutation mutation = model.createMutation();
                 if (count > Integer.parseInt(arguments[1])) {
@@ -52,8 +54,15 @@ class KilledProcessTest {
         killAndCheckWriters();
     }
 
+    @Test
+    @Tag("slow")
+    void losesNoAcknowledgedPromise() throws Exception {
+        withPromises = true;
+        killAndCheckWriters();
+    }
+
     private void killAndCheckWriters() throws Exception {
-        var model = new StoreModel(SEED);
+        var model = new StoreModel(SEED, withPromises);
         var random = new SplittableRandom(SEED);
         int appliedCount = 0;
         for (int round = 0; round < Integer.getInteger("tessaline.storage.kills", 2); round++) {
@@ -83,7 +92,8 @@ class KilledProcessTest {
                         "--class-path=" + System.getProperty("java.class.path"),
                         Writer.class.getName(),
                         directory.toString(),
-                        Integer.toString(appliedCount))
+                        Integer.toString(appliedCount),
+                        Boolean.toString(withPromises))
                 .redirectErrorStream(true)
                 .start();
         int count = appliedCount;

@@ -27,7 +27,6 @@ class RecordLoaderTest {
     Path directory;
 
     private TestStore store;
-    private int fillerCount;
 
     @BeforeEach
     void openStore() throws IOException {
@@ -68,7 +67,7 @@ class RecordLoaderTest {
         store.writeAll(List.of(createRecord(1, 49, 100), createRecord(2, 51, 100)));
 
         TestStore.mutate(loader::commit);
-        wrapLog();
+        store.wrapLog();
 
         assertThat(scanLoadedRange()).containsExactly(createRecord(1, 50, 100), createRecord(2, 51, 100));
     }
@@ -81,7 +80,7 @@ class RecordLoaderTest {
         store.writeAll(List.of(value));
 
         TestStore.mutate(loader::commit);
-        wrapLog();
+        store.wrapLog();
 
         assertThat(store.scanPurgeCandidates(LOADED_RANGE, 10)).isEmpty();
     }
@@ -90,7 +89,7 @@ class RecordLoaderTest {
     void theCommitFailsIfANewerWriteHasLeftTheLog() {
         RecordLoader loader = appendRecords(createRecord(1, 50, 100));
         store.writeAll(List.of(createRecord(1, 51, 100)));
-        wrapLog();
+        store.wrapLog();
 
         assertThatThrownBy(() -> TestStore.mutate(loader::commit)).hasMessageContaining("a checkpoint reached");
         assertThat(scanLoadedRange()).containsExactly(createRecord(1, 51, 100));
@@ -104,7 +103,7 @@ class RecordLoaderTest {
 
         restart();
         assertThat(scanLoadedRange()).containsExactly(createRecord(1, 50, 100));
-        wrapLog();
+        store.wrapLog();
         assertThat(scanLoadedRange()).containsExactly(createRecord(1, 50, 100));
     }
 
@@ -130,14 +129,6 @@ class RecordLoaderTest {
     private void restart() throws IOException {
         store.close();
         openStore();
-    }
-
-    /** Writes outside the loaded range until a checkpoint has passed everything that the log holds now. */
-    private void wrapLog() {
-        ChangeCursor cursor = store.session.getChangeCursor();
-        while (store.readChanges(cursor, RangeSet.EMPTY, 1) != null) {
-            store.writeAll(TestStore.createRecords(fillerCount++, 1, 100_000));
-        }
     }
 
     private static KeyedValue createRecord(long token, long timestamp, int sizeBytes) {

@@ -48,6 +48,7 @@ class StorageModelTest {
     private StoreModel model;
     private TestStore store;
     private ChangeCursor cursor;
+    private boolean withPromises;
 
     static LongStream getSeeds() {
         return LongStream.range(0, Long.getLong("tessaline.storage.seeds", 3));
@@ -71,9 +72,34 @@ class StorageModelTest {
         runSteps(seed, true);
     }
 
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("getSeeds")
+    void matchesTheModelWithPromises(long seed) throws IOException {
+        withPromises = true;
+        runSteps(seed, true);
+    }
+
+    /** The headers of the larger log exceed the smaller memory, so the last opening copies the log without indexing it. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("getSeeds")
+    @Tag("slow")
+    void matchesTheModelWithPromisesAfterTheMemoryShrinks(long seed) throws IOException {
+        random = new SplittableRandom(seed);
+        model = new StoreModel(seed, true);
+        store = new TestStore(directory, settings);
+        for (StorageSettings nextSettings : List.of(new StorageSettings(16 << 20), TestStore.SMALL)) {
+            for (int step = 0; step < 2 * STEP_COUNT; step++) {
+                applyMutations();
+            }
+            restart(nextSettings);
+            assertThat(store.scanAll()).isEqualTo(model.scan(TokenRange.ALL));
+            checkScans();
+        }
+    }
+
     private void runSteps(long seed, boolean resizableLog) throws IOException {
         random = new SplittableRandom(seed);
-        model = new StoreModel((random.nextLong() << 1) + seed % 2);
+        model = new StoreModel((random.nextLong() << 1) + seed % 2, withPromises);
         store = new TestStore(directory, settings);
         cursor = store.session.getChangeCursor();
         if (resizableLog) {
@@ -119,6 +145,9 @@ class StorageModelTest {
                                         WriteKind.PLAIN.createWriteId(0) + 4L * random.nextInt(2)),
                                 new byte[10],
                                 VersionedValue.NO_EXPIRY)))
+                .map(record -> withPromises && random.nextBoolean()
+                        ? new KeyedValue(record.key(), model.createPrepare())
+                        : record)
                 .toList();
         store.loadRecords(TokenRange.ALL, loaded, () -> store.writeAll(written));
         model.apply(new Mutation.Merge(loaded));
@@ -177,8 +206,9 @@ class StorageModelTest {
         assertThat(store.scanHeaders(range, random.nextInt(1, 300))).isEqualTo(headers);
         assertThat(store.scanPurgeCandidates(range, random.nextInt(1, 100)))
                 .isEqualTo(headers.stream()
-                        .filter(header -> header.tombstone() || header.expiresAtMillis() != VersionedValue.NO_EXPIRY)
-                        .filter(header -> !header.isPermanentTombstone())
+                        .filter(header -> header.hasOpenPromise()
+                                || ((header.tombstone() || header.expiresAtMillis() != VersionedValue.NO_EXPIRY)
+                                        && !header.isPermanentTombstone()))
                         .toList());
     }
 

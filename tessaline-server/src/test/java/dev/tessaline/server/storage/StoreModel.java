@@ -3,12 +3,16 @@ package dev.tessaline.server.storage;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.store.ChangeHistory;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.RecordExtension;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.RecordStore;
+import dev.tessaline.core.store.RequestId;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.store.WriteInfo;
 import dev.tessaline.core.store.WriteKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,10 +31,19 @@ final class StoreModel {
     private final RandomGenerator random;
     private final List<Key> keys;
     private final boolean withReports;
+    private final boolean withPromises;
     private long clock;
 
     /** The mutations of an even {@code seed} include reports. */
     StoreModel(long seed) {
+        this(seed, false);
+    }
+
+    /** @param withPromises whether the mutations include prepares, accepts and pending erasures */
+    StoreModel(long seed, boolean withPromises) {
+        this.withPromises = withPromises;
+        // Every ballot must be above Version.NONE.
+        clock = withPromises ? 1000 : 0;
         random = new SplittableRandom(seed);
         withReports = seed % 2 == 0;
         keys = IntStream.range(0, KEY_COUNT).mapToObj(StoreModel::createKey).toList();
@@ -79,8 +92,12 @@ final class StoreModel {
             purge.headers()
                     .forEach(header -> records.computeIfPresent(
                             header.key(),
-                            (key, value) ->
-                                    new KeyedValue(key, value).getHeader().supersedes(header) ? value : null));
+                            (key, value) -> value.hasOpenPromise()
+                                            || new KeyedValue(key, value)
+                                                    .getHeader()
+                                                    .supersedes(header)
+                                    ? value
+                                    : null));
         } else if (mutation instanceof Mutation.DeleteRanges deletion) {
             records.keySet().removeIf(key -> deletion.ranges().contains(key.getToken()));
         }
@@ -109,7 +126,43 @@ final class StoreModel {
         return new TokenRange(Math.min(first, second), Math.max(first, second));
     }
 
+    /** Returns a prepare whose ballot is near the versions of the latest records. */
+    VersionedValue createPrepare() {
+        return VersionedValue.createPlaceholder(new Version(
+                clock / 100 + 2 - random.nextInt(12), WriteKind.PLAIN.createWriteId(2L * random.nextInt(3))));
+    }
+
     private KeyedValue createRecord() {
+        KeyedValue record = createBlindRecord();
+        if (!withPromises) {
+            return record;
+        }
+        VersionedValue value = record.value();
+        return new KeyedValue(
+                record.key(),
+                switch (random.nextInt(10)) {
+                    case 0, 1, 2 -> createPrepare();
+                    case 3, 4 -> value.withExtension(createAcceptExtension(value.version()));
+                    case 5 -> value.withExtension(createPrepare().extension());
+                    case 6 ->
+                        value.isTombstone() && !value.version().hasReportHistory()
+                                ? VersionedValue.createTombstone(value.version().withPendingErasure())
+                                : value;
+                    default -> value;
+                });
+    }
+
+    private RecordExtension createAcceptExtension(Version ballot) {
+        var root = new Version(random.nextLong(1L << 60), 1);
+        var history = new ChangeHistory(root, root, List.of());
+        for (int count = random.nextInt(ChangeHistory.CAPACITY + 2); count > 0; count--) {
+            history = history.withChange(
+                    new ChangeHistory.Change(ballot, new RequestId(random.nextLong(), random.nextLong()), count));
+        }
+        return new RecordExtension(ballot, random.nextBoolean() ? WriteInfo.ofBlindWrite(root) : null, history);
+    }
+
+    private KeyedValue createBlindRecord() {
         long writeId = withReports && random.nextInt(8) == 0
                 ? WriteKind.REPORT.createWriteId(0)
                 : WriteKind.PLAIN.createWriteId(2);

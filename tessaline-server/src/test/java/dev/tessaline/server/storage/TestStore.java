@@ -203,6 +203,14 @@ final class TestStore implements Closeable {
         mutate(completion -> metadata.write(batch, completion));
     }
 
+    /** Writes other keys until a checkpoint has passed everything that the log holds now. */
+    void wrapLog() {
+        ChangeCursor cursor = session.getChangeCursor();
+        while (readChanges(cursor, RangeSet.EMPTY, 1) != null) {
+            writeAll(createRecords((int) (session.getChangeCursor().position() / 100_000), 1, 100_000));
+        }
+    }
+
     List<KeyedValue> scanAll() {
         return scan(TokenRange.ALL, 1 << 20);
     }

@@ -16,8 +16,10 @@ public final class ColdReader {
     private final RocksDatabase database;
     private final RecordCache cache;
     private final TokenFilter tokenFilter;
+    private final VersionSummary versions;
 
-    ColdReader(RocksDatabase database, RecordCache cache, TokenFilter tokenFilter) {
+    ColdReader(RocksDatabase database, RecordCache cache, TokenFilter tokenFilter, VersionSummary versions) {
+        this.versions = versions;
         this.database = database;
         this.cache = cache;
         this.tokenFilter = tokenFilter;
@@ -41,6 +43,12 @@ public final class ColdReader {
         if (state != null) {
             record.setHeader(state.header());
             return maxValueBytes == 0 || !record.hasValue();
+        }
+        // Only the value cache can hold a header with an extension.
+        value = maxValueBytes == 0 && versions.hasPromise() ? cache.getValue(key) : null;
+        if (value != null) {
+            record.setRecord(value, maxValueBytes);
+            return true;
         }
         // The block cache holds few rows, so RocksDB is asked mainly in the hope that its filters exclude the key.
         Lookup<byte[]> lookup = tryReadRow(key);
@@ -86,7 +94,7 @@ public final class ColdReader {
     /** Returns false if the read also needs the separate value of {@code row}, or its length. */
     private boolean tryDecodeRow(
             Key key, byte @Nullable [] row, RecordBuffer record, int maxValueBytes, long generation) {
-        if (row == null || maxValueBytes == 0) {
+        if (row == null || (maxValueBytes == 0 && (!RowCodec.hasExtension(row) || RowCodec.hasSeparateValue(row)))) {
             record.setHeader(offerState(key, row, generation).header());
             return true;
         }

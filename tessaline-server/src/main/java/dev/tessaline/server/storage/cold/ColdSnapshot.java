@@ -66,18 +66,20 @@ public final class ColdSnapshot implements AutoCloseable {
             return;
         }
         ColumnFamilyHandle family = ColdFamily.LARGE_VALUES.getHandle(families);
+        int headerBytes = RowCodec.getHeaderBytes(row);
         OptionalInt storedLength = RowCodec.decodeSeparateLength(row);
         int length = storedLength.isPresent() || maxValueBytes >= VersionedValue.MAX_VALUE_BYTES
                 ? storedLength.orElse(0)
-                : rocks.get(family, options, rowKey, new byte[0]) - RowCodec.HEADER_BYTES;
+                : rocks.get(family, options, rowKey, new byte[0]) - headerBytes;
         if (length > maxValueBytes) {
             RecordHeader header = RowCodec.decodeHeader(key, row);
             record.setHeader(
                     header.version().timestampMicros(), header.version().writeId(), header.expiresAtMillis(), length);
+            record.setExtension(header.extension());
         } else if (storedLength.isPresent()) {
-            byte[] largeRow = getRowBuffer(RowCodec.HEADER_BYTES + length);
+            byte[] largeRow = getRowBuffer(headerBytes + length);
             int rowLength = rocks.get(family, options, rowKey, largeRow);
-            if (rowLength != RowCodec.HEADER_BYTES + length) {
+            if (rowLength != headerBytes + length) {
                 throw createMissingValueError(key);
             }
             record.setRecord(RowCodec.decodeValue(key, largeRow, rowLength));

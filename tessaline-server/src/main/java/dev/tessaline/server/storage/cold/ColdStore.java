@@ -35,10 +35,12 @@ import org.rocksdb.WriteOptions;
 public final class ColdStore implements Closeable {
     private static final int MIN_FREE_PER_UNCOMPRESSED_BYTE = 8;
     private static final byte[] CHECKPOINT_KEY = {};
+    private final Path directory;
     private final ColdOptions coldOptions;
     private final RecordCache cache;
     private final ColdReader reader;
     private final TokenFilter tokenFilter;
+    private final TokenFilter promiseFilter;
     private final TableTuner tuner;
     private final RocksDatabase database;
     private final VersionSummary versions = new VersionSummary();
@@ -64,10 +66,12 @@ public final class ColdStore implements Closeable {
     }
 
     private ColdStore(Path directory, DiskSpace.Action pathCheck, StorageSettings settings) throws IOException {
+        this.directory = directory;
         try (var resources = new ResourceScope()) {
             coldOptions = resources.add(new ColdOptions(settings));
             cache = resources.add(new RecordCache(settings));
-            tokenFilter = new TokenFilter(settings.getTokenFilterBytes());
+            tokenFilter = new TokenFilter(ScanKind.ROW_KEYS, settings.getTokenFilterBytes());
+            promiseFilter = new TokenFilter(ScanKind.PROMISE_KEYS, settings.getPromiseFilterBytes());
             database = new RocksDatabase(
                     directory,
                     pathCheck,
@@ -78,9 +82,10 @@ public final class ColdStore implements Closeable {
                     options -> {
                         ColdOptions.renewFileManager(options);
                         // A reopening loses the erasures that were only in memory, so their rows return.
-                        tokenFilter.discardFilters();
+                        tokenFilter.discardFilters(RangeSet.ALL);
+                        promiseFilter.discardFilters(RangeSet.ALL);
                     });
-            reader = new ColdReader(database, cache, tokenFilter);
+            reader = new ColdReader(database, cache, tokenFilter, versions);
             tuner = new TableTuner(database, coldOptions);
             resources.release();
         }
@@ -89,6 +94,10 @@ public final class ColdStore implements Closeable {
     /** Returns the native memory of the caches, which becomes resident when it is first written. */
     public MemorySegment getCacheMemory() {
         return cache.getMemory();
+    }
+
+    public Path getDirectory() {
+        return directory;
     }
 
     public TableWritePacer getPacer() {
@@ -112,7 +121,10 @@ public final class ColdStore implements Closeable {
         loadCount = fields.loadCount();
         durableLoadCount = loadCount;
         uncompactedRanges.set(fields.uncompactedRanges());
-        versions.addVersions(fields.maxTimestampMicros(), fields.hasReportHistory());
+        versions.addVersions(
+                fields.maxTimestampMicros(),
+                fields.hasReportHistory(),
+                !scan(ScanKind.PROMISE_KEYS, RangeSet.ALL, null, 0).complete());
         return fields.checkpoint();
     }
 
@@ -178,9 +190,22 @@ public final class ColdStore implements Closeable {
         return mayHoldRecords() && tokenFilter.mayContain(token);
     }
 
-    /** Returns whether a record of {@code version} replaces any record of this store unchanged, as a new write usually does. */
+    /**
+     * Returns whether a record of {@code version} replaces any record of this store, as a new write usually does, and
+     * inherits at most its promise.
+     */
     public boolean isReplacedBy(Version version) {
         return versions.isReplacedBy(version);
+    }
+
+    /** Like {@link #mayHoldToken}, for records with a promise. */
+    public boolean mayHoldPromise(long token) {
+        return versions.hasPromise() && promiseFilter.mayContain(token);
+    }
+
+    /** Notes that {@link #mayHoldPromise} caused a lookup of {@code token}, which found no promise. */
+    public void recordPromiseMiss(long token) {
+        promiseFilter.recordMiss(token);
     }
 
     public <T> Page<T> scan(ScanKind<T> kind, RangeSet ranges, @Nullable Key afterKey, long maxWeight)
@@ -209,7 +234,7 @@ public final class ColdStore implements Closeable {
         database.write((rocks, families) -> {
             try (var batch = new WriteBatch();
                     WriteOptions options = new WriteOptions().setDisableWAL(true)) {
-                new RowBatch(rocks, families, batch, versions, tokenFilter).addChanges(changes);
+                new RowBatch(rocks, families, batch, versions, tokenFilter, promiseFilter).addChanges(changes);
                 byte[] row = new CheckpointRow(
                                 checkpoint,
                                 versions.getMaxTimestampMicros(),
@@ -232,6 +257,9 @@ public final class ColdStore implements Closeable {
         for (LogChange change : changes) {
             if (change instanceof LogChange.OfKey keyChange && keyChange.value() != null) {
                 tokenFilter.addToken(keyChange.key().getToken());
+                if (!keyChange.value().extension().promise().isNone()) {
+                    promiseFilter.addToken(keyChange.key().getToken());
+                }
             }
         }
     }
@@ -265,15 +293,17 @@ public final class ColdStore implements Closeable {
 
     /** Durably adds {@code files}, none of whose keys this store may hold. */
     public void ingestFiles(TableFiles files, long checkpoint) throws IOException {
-        versions.addVersions(
-                files.getVersions().getMaxTimestampMicros(), files.getVersions().hasReportHistory());
+        VersionSummary added = files.getVersions();
+        versions.addVersions(added.getMaxTimestampMicros(), added.hasReportHistory(), added.hasPromise());
         write(List.of(), checkpoint);
         flush();
-        tokenFilter.setSuspended(true);
+        tokenFilter.suspend(RangeSet.ALL);
+        promiseFilter.suspend(files.getPromiseRanges());
         try {
             files.ingestInto(database);
         } finally {
-            tokenFilter.setSuspended(false);
+            tokenFilter.resume();
+            promiseFilter.resume();
         }
         database.recordManifestSize();
         loadCount++;
@@ -345,8 +375,10 @@ public final class ColdStore implements Closeable {
         coldOptions.close();
     }
 
-    TokenFilter getTokenFilter() {
-        return tokenFilter;
+    /** See {@link TokenFilter#startBuild}. The promise filter goes first, since its scans are short. */
+    TokenFilter.@Nullable Build startFilterBuild() {
+        TokenFilter.Build build = promiseFilter.startBuild();
+        return build != null ? build : tokenFilter.startBuild();
     }
 
     private void compactFamilies(RocksDB rocks, List<ColumnFamilyHandle> families, TokenRange range)

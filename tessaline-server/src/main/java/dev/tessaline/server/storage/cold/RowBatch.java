@@ -17,7 +17,8 @@ record RowBatch(
         List<ColumnFamilyHandle> families,
         WriteBatch batch,
         VersionSummary versions,
-        TokenFilter tokenFilter) {
+        TokenFilter tokenFilter,
+        TokenFilter promiseFilter) {
     private static final List<ColdFamily> SIDE_FAMILIES = List.of(ColdFamily.PURGE_CANDIDATES, ColdFamily.LARGE_VALUES);
 
     void addChanges(List<LogChange> changes) throws RocksDBException {
@@ -35,22 +36,35 @@ record RowBatch(
                 !versions.isEmpty() && tokenFilter.mayContain(change.key().getToken());
         if (mayHaveRows && change.replacesSideRows()) {
             for (ColdFamily family : SIDE_FAMILIES) {
-                if (rocks.keyMayExist(family.getHandle(families), rowKey, null)) {
-                    batch.delete(family.getHandle(families), rowKey);
-                }
+                deleteRow(family, rowKey);
             }
         }
         VersionedValue value = change.value();
+        if (mayHaveRows
+                && versions.hasPromise()
+                && (value == null || value.extension().promise().isNone())
+                && promiseFilter.mayContain(change.key().getToken())) {
+            deleteRow(ColdFamily.CHECKPOINT, rowKey);
+        }
         if (value != null) {
-            versions.addVersion(value.version());
+            versions.addRecord(value);
             RowCodec.encodeRows(value, (family, row) -> batch.put(family.getHandle(families), rowKey, row));
         } else if (mayHaveRows) {
             batch.delete(rowKey);
         }
     }
 
+    private void deleteRow(ColdFamily family, byte[] rowKey) throws RocksDBException {
+        if (rocks.keyMayExist(family.getHandle(families), rowKey, null)) {
+            batch.delete(family.getHandle(families), rowKey);
+        }
+    }
+
     private void addRangeErasure(TokenRange range) throws RocksDBException {
-        for (ColdFamily family : List.of(ColdFamily.RECORDS, ColdFamily.PURGE_CANDIDATES, ColdFamily.LARGE_VALUES)) {
+        for (ColdFamily family : ColdFamily.values()) {
+            if (family == ColdFamily.CHECKPOINT && !versions.hasPromise()) {
+                continue;
+            }
             batch.deleteRange(
                     family.getHandle(families),
                     RowCodec.encodeLowerBound(range, null),

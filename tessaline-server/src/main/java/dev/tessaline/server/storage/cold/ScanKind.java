@@ -70,6 +70,12 @@ public record ScanKind<T>(
     static final ScanKind<RecordHeader> LARGE_HEADERS =
             createHeaderKind(ColdFamily.LARGE_VALUES, RecordBuffer::toHeader);
 
+    /** The keys that have a row in the cold store. For the cold store only. */
+    static final ScanKind<Key> ROW_KEYS = createKeyKind(ColdFamily.RECORDS);
+
+    /** The keys that have a promise row. For the cold store only. */
+    static final ScanKind<Key> PROMISE_KEYS = createKeyKind(ColdFamily.CHECKPOINT);
+
     public boolean needsValues() {
         return entryDecoder.equals(RECORDS.entryDecoder);
     }
@@ -87,6 +93,10 @@ public record ScanKind<T>(
 
     public boolean isPurgeCandidatesOnly() {
         return family == ColdFamily.PURGE_CANDIDATES;
+    }
+
+    private static ScanKind<Key> createKeyKind(ColdFamily family) {
+        return new ScanKind<Key>(family, (_, key) -> key, (_, key, _, _) -> key, key -> key, _ -> 1);
     }
 
     private static ScanKind<RecordHeader> createHeaderKind(ColdFamily family, EntryDecoder<RecordHeader> entryDecoder) {

@@ -1,5 +1,7 @@
 package dev.tessaline.server.storage.cold;
 
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.server.storage.directory.ResourceScope;
 import dev.tessaline.server.storage.format.ColdFamily;
@@ -12,6 +14,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
@@ -20,9 +23,12 @@ import org.rocksdb.SstFileWriter;
 
 /** New table files with the rows of ascending records, at most one per column family. One thread at a time uses it. */
 public final class TableFiles implements Closeable {
-    /** A crash between two families then leaves no record without its value, and no purge candidate without its record. */
+    /**
+     * A crash between two families then leaves no record without its value or its promise row, and no purge candidate
+     * without its record.
+     */
     private static final List<ColdFamily> INGESTION_ORDER =
-            List.of(ColdFamily.LARGE_VALUES, ColdFamily.RECORDS, ColdFamily.PURGE_CANDIDATES);
+            List.of(ColdFamily.CHECKPOINT, ColdFamily.LARGE_VALUES, ColdFamily.RECORDS, ColdFamily.PURGE_CANDIDATES);
 
     private final Path pathPrefix;
     private final Function<ColdFamily, Options> optionsFactory;
@@ -30,6 +36,7 @@ public final class TableFiles implements Closeable {
     private final Map<ColdFamily, SstFileWriter> writers = new EnumMap<>(ColdFamily.class);
     private final ResourceScope resources = new ResourceScope();
     private final VersionSummary versions = new VersionSummary();
+    private @Nullable TokenRange promiseRange;
 
     TableFiles(Path pathPrefix, Function<ColdFamily, Options> optionsFactory, boolean directIo) {
         this.directIo = directIo;
@@ -39,7 +46,11 @@ public final class TableFiles implements Closeable {
 
     public void addRecord(KeyedValue record) throws RocksDBException {
         byte[] rowKey = RowCodec.encodeKey(record.key());
-        versions.addVersion(record.value().version());
+        versions.addRecord(record.value());
+        if (!record.value().extension().promise().isNone()) {
+            long token = record.key().getToken();
+            promiseRange = new TokenRange(promiseRange == null ? token : promiseRange.first(), token);
+        }
         RowCodec.encodeRows(record.value(), (family, row) -> getWriter(family).put(rowKey, row));
     }
 
@@ -60,6 +71,11 @@ public final class TableFiles implements Closeable {
 
     VersionSummary getVersions() {
         return versions;
+    }
+
+    /** Returns the tokens from the first record with a promise to the last. */
+    RangeSet getPromiseRanges() {
+        return promiseRange == null ? RangeSet.EMPTY : RangeSet.of(promiseRange);
     }
 
     void ingestInto(RocksDatabase database) throws IOException {

@@ -1,6 +1,8 @@
 package dev.tessaline.server.storage.cold;
 
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.store.Key;
 import dev.tessaline.server.storage.memory.TokenHash;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.Stream;
@@ -11,8 +13,11 @@ import org.jspecify.annotations.Nullable;
  * in each of some thirty files. A segment has a filter only once such lookups have cost about as much as the scan that builds it,
  * and gets a new one by the same rule when erased keys have filled it. See journal/purge-rate.md. Thread-safe.
  *
+ * <p>A second instance covers only the promise rows, so that a blind write of another key need not look for a promise.
+ *
  * <p>Invariant: a filter has the token of every row whose key the log no longer holds. The writer adds a token after its row, to
- * the filter under construction too, so either the writer or the scan adds it. Any other source of rows discards all filters.
+ * the filter under construction too, so either the writer or the scan adds it. Any other source of rows discards the filters
+ * of their tokens.
  */
 final class TokenFilter {
     private static final int SEGMENT_BIT_COUNT = 10;
@@ -56,6 +61,10 @@ final class TokenFilter {
             return new TokenRange(first, first | (-1L >>> SEGMENT_BIT_COUNT));
         }
 
+        ScanKind<Key> getScanKind() {
+            return scanKind;
+        }
+
         void addToken(long token) {
             setBits(words, token);
             keyCount++;
@@ -81,10 +90,13 @@ final class TokenFilter {
 
     private final Segment[] segments =
             Stream.generate(Segment::new).limit(1 << SEGMENT_BIT_COUNT).toArray(Segment[]::new);
+    private final ScanKind<Key> scanKind;
     private final long totalWordCount;
     private boolean suspended;
 
-    TokenFilter(long sizeBytes) {
+    /** @param scanKind lists the keys that this filter covers */
+    TokenFilter(ScanKind<Key> scanKind, long sizeBytes) {
+        this.scanKind = scanKind;
         totalWordCount = Math.max(segments.length, sizeBytes / Long.BYTES);
     }
 
@@ -108,19 +120,25 @@ final class TokenFilter {
         setBits(segment.words, token);
     }
 
-    /** Discards the filters, and cancels a running build. */
-    synchronized void discardFilters() {
-        for (Segment segment : segments) {
-            segment.words = null;
-            segment.pendingWords = null;
-            segment.missCount = 0;
+    /** Discards the filters that overlap {@code ranges}, and cancels their builds. */
+    synchronized void discardFilters(RangeSet ranges) {
+        for (TokenRange range : ranges.getRanges()) {
+            for (int index = getSegmentIndex(range.first()); index <= getSegmentIndex(range.last()); index++) {
+                segments[index].words = null;
+                segments[index].pendingWords = null;
+                segments[index].missCount = 0;
+            }
         }
     }
 
-    /** While suspended, there are no filters and none is built, so rows may appear without {@link #addToken}. */
-    synchronized void setSuspended(boolean newSuspended) {
-        suspended = newSuspended;
-        discardFilters();
+    /** Until {@link #resume}, {@code ranges} have no filters, so rows may appear in them without {@link #addToken}. */
+    synchronized void suspend(RangeSet ranges) {
+        suspended = true;
+        discardFilters(ranges);
+    }
+
+    synchronized void resume() {
+        suspended = false;
     }
 
     /** Returns null unless a build is worthwhile. The caller scans the range only after this call. */
@@ -153,7 +171,11 @@ final class TokenFilter {
     }
 
     private Segment getSegment(long token) {
-        return segments[(int) ((token ^ Long.MIN_VALUE) >>> (Long.SIZE - SEGMENT_BIT_COUNT))];
+        return segments[getSegmentIndex(token)];
+    }
+
+    private static int getSegmentIndex(long token) {
+        return (int) ((token ^ Long.MIN_VALUE) >>> (Long.SIZE - SEGMENT_BIT_COUNT));
     }
 
     private static void setBits(@Nullable AtomicLongArray words, long token) {

@@ -3,12 +3,11 @@ package dev.tessaline.server.storage.cold;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Page;
-import dev.tessaline.core.store.RecordHeader;
 import java.io.IOException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** Scans the tables for the builds that their {@link TokenFilter} needs. Confined to one thread. */
+/** Scans the tables for the builds that their {@link TokenFilter}s need. Confined to one thread. */
 public final class TokenFilterBuilder {
     private static final int PAGE_KEY_COUNT = 4096;
 
@@ -25,7 +24,7 @@ public final class TokenFilterBuilder {
         long startNanos = System.nanoTime();
         do {
             if (build == null) {
-                build = cold.getTokenFilter().startBuild();
+                build = cold.startFilterBuild();
                 lastKey = null;
             }
             if (build == null) {
@@ -36,10 +35,10 @@ public final class TokenFilterBuilder {
     }
 
     private void scanPage(TokenFilter.Build running) throws IOException {
-        Page<RecordHeader> page = cold.scan(ScanKind.HEADERS, RangeSet.of(running.getRange()), lastKey, PAGE_KEY_COUNT);
-        for (RecordHeader header : page.items()) {
-            running.addToken(header.key().getToken());
-            lastKey = header.key();
+        Page<Key> page = cold.scan(running.getScanKind(), RangeSet.of(running.getRange()), lastKey, PAGE_KEY_COUNT);
+        for (Key key : page.items()) {
+            running.addToken(key.getToken());
+            lastKey = key;
         }
         if (page.complete() || running.isOverfull()) {
             running.finish();

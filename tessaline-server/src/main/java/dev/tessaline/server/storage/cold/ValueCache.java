@@ -9,7 +9,6 @@ import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.format.LogEntry;
 import dev.tessaline.server.storage.memory.TokenHash;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -53,12 +52,7 @@ final class ValueCache {
         }
         long offset = getEntryOffset(cell);
         var record = new RecordBuffer();
-        LogEntry.readHeader(ring, offset, record);
-        if (record.hasValue()) {
-            record.shareValue(
-                    ring.asSlice(offset + LogEntry.KEY_OFFSET + key.getBytes().length, record.getValueLength())
-                            .toArray(ValueLayout.JAVA_BYTE));
-        }
+        LogEntry.readRecord(ring, offset, record);
         VersionedValue value = Objects.requireNonNull(record.toRecord());
         if (tail - getPosition(cell) > ringBytes / 2) {
             append(cell, key, value);
@@ -67,7 +61,7 @@ final class ValueCache {
     }
 
     void offer(Key key, VersionedValue value) {
-        if (LogEntry.computeSizeBytes(key.getBytes().length, value.getValueLength()) <= ringBytes / MAX_ENTRY_DIVISOR
+        if (LogEntry.estimateSizeBytes(key, value) <= ringBytes / MAX_ENTRY_DIVISOR
                 && recordMiss(key)
                 && findCell(key) == NOT_FOUND) {
             append(findOldestCell(key), key, value);
@@ -104,15 +98,14 @@ final class ValueCache {
     }
 
     private void append(long cell, Key key, VersionedValue value) {
-        int sizeBytes = LogEntry.computeSizeBytes(key.getBytes().length, value.getValueLength());
         long remainingBytes = ringBytes - tail % ringBytes;
-        if (sizeBytes > remainingBytes) {
+        if (LogEntry.estimateSizeBytes(key, value) > remainingBytes) {
             tail += remainingBytes;
         }
         RecordBuffer record = RecordBuffer.of(key, value);
         LogEntry.write(ring, tail % ringBytes, record, record.getValueBytes(), 0, false);
         index.set(JAVA_LONG, cell, (tail << TokenHash.TAG_BIT_COUNT) + TokenHash.getTag(key.getToken()));
-        tail += sizeBytes;
+        tail += LogEntry.getSizeBytes(ring, tail % ringBytes);
         if (tail > MAX_POSITION) {
             index.fill((byte) 0);
             tail = 2 * ringBytes;

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * A key is identified by its bucket, the top of its token, and 63 bits of a universal hash whose seed is secret, so the
  * chance that a miss matches another key is about 2^-78. A full bucket evicts at random: keys that are written in turn
  * would never hit if it evicted the least recently used.
+ *
+ * <p>A cell has no room for an extension, so such a header is not cached here. The {@link ValueCache} can hold it.
  */
 final class VersionCache {
     private static final int WAY_COUNT = 16;
@@ -74,7 +76,8 @@ final class VersionCache {
 
     void put(RecordHeader header, boolean sideRows) {
         Key key = header.key();
-        if (header.expiresAtMillis() >>> EXPIRY_BIT_COUNT != 0) {
+        if (header.expiresAtMillis() >>> EXPIRY_BIT_COUNT != 0
+                || !header.extension().isNone()) {
             remove(key);
             return;
         }

@@ -1,17 +1,26 @@
 package dev.tessaline.server.storage.cold;
 
 import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.VersionedValue;
 
 /** What is known about all versions that were ever written to some tables. One thread at a time adds to it; any may read it. */
 final class VersionSummary {
     private volatile long maxTimestampMicros = Long.MIN_VALUE;
     private volatile boolean reportHistory;
+    private volatile boolean promise;
 
-    void addVersion(Version version) {
-        addVersions(version.withoutPendingErasure().timestampMicros(), version.hasReportHistory());
+    void addRecord(VersionedValue record) {
+        Version version = record.version();
+        addVersions(
+                version.withoutPendingErasure().timestampMicros(),
+                version.hasReportHistory(),
+                !record.extension().promise().isNone());
     }
 
-    void addVersions(long timestampMicros, boolean withReportHistory) {
+    void addVersions(long timestampMicros, boolean withReportHistory, boolean withPromise) {
+        if (withPromise && !promise) {
+            promise = true;
+        }
         if (timestampMicros > maxTimestampMicros) {
             maxTimestampMicros = timestampMicros;
         }
@@ -28,11 +37,15 @@ final class VersionSummary {
         return reportHistory;
     }
 
+    boolean hasPromise() {
+        return promise;
+    }
+
     boolean isEmpty() {
         return maxTimestampMicros == Long.MIN_VALUE;
     }
 
-    /** Returns whether {@code version} supersedes every summarized version, and inherits nothing from any. */
+    /** Returns whether {@code version} supersedes every summarized version, and inherits no report history. */
     boolean isReplacedBy(Version version) {
         return version.timestampMicros() > maxTimestampMicros && !(reportHistory && version.canInheritReportHistory());
     }

@@ -119,7 +119,7 @@ public final class DataDirectory implements Closeable {
     }
 
     /** Marks the directory as of the format of {@code level} or a later one. It must precede any write in that format. */
-    public void upgradeFormat(FeatureLevel level) throws IOException {
+    public synchronized void upgradeFormat(FeatureLevel level) throws IOException {
         if (formatIndex < level.getNumber()) {
             writeFormat(level);
             formatIndex = level.getNumber();

@@ -13,8 +13,9 @@ public enum ColdFamily {
     /** Large records, in blob files that compactions rarely rewrite and version checks never read. */
     LARGE_VALUES("large-values"),
     /**
-     * One row: the log position up to which the other families are complete, their highest timestamp, and the position up to
-     * which range erasures are applied.
+     * Under the empty key: the log position up to which the other families are complete, their highest timestamp, and
+     * the position up to which range erasures are applied. Since data format 6, also an empty <b>promise row</b> for each
+     * record with a promise. A family of their own would keep earlier releases from opening the tables.
      */
     CHECKPOINT("checkpoint");
 

@@ -12,4 +12,8 @@ import org.jspecify.annotations.Nullable;
 public record KeyState(@Nullable RecordHeader header, boolean sideRows) {
     /** A {@code TableLoad} may yet add side rows for the key. */
     public static final KeyState ABSENT = new KeyState(null, true);
+
+    public boolean hasPromise() {
+        return header != null && !header.extension().promise().isNone();
+    }
 }

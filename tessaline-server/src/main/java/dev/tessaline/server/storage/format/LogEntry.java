@@ -7,6 +7,8 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.core.store.RecordExtension;
+import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.log.LogFile;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
@@ -14,20 +16,29 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Accesses the entry at an offset of some memory, without allocation. Integers are little-endian.
  *
  * <pre>
  * valueLength (4) | keyLength (2) | flags (2) | token (8) | timestampMicros (8) | writeId (8) | expiresAtMillis (8)
- * key | value | padding to a multiple of 8 bytes, and to at least 128
+ * key | extension | value | padding to a multiple of 8 bytes, and to at least 128
  * </pre>
  *
  * A range erasure has its first token in {@code token} and its last in {@code timestampMicros}. The erasure of a key
- * corresponds to an absent record. If an entry is overwritten during a read, that reads at most {@link Key#MAX_BYTES} of key.
+ * corresponds to an absent record. If an entry is overwritten during a read, that reads at most {@link
+ * #MAX_HEADER_BYTES}.
+ *
+ * <p>Data format 6 adds two things. The upper 11 bits of {@code flags} are the length of the {@link RecordExtension}. A
+ * <b>header update</b> has a {@code valueLength} of 0, and keeps the value of its key's previous record, its
+ * <b>base</b>.
  */
 public final class LogEntry {
     public static final int KEY_OFFSET = 40;
+
+    /** The largest size of an entry up to its value. */
+    public static final int MAX_HEADER_BYTES = KEY_OFFSET + Key.MAX_BYTES + RecordExtension.MAX_BYTES;
 
     private static final int MIN_BYTES = 128;
     private static final int KEY_LENGTH_OFFSET = 4;
@@ -39,6 +50,9 @@ public final class LogEntry {
     private static final int ERASURE = 2;
     private static final int RANGE_ERASURE = 4;
     private static final int REPLACES_SIDE_ROWS = 8;
+    private static final int HEADER_UPDATE = 16;
+    private static final int EXTENSION_LENGTH_SHIFT = 5;
+    private static final byte[] NO_BYTES = {};
     private static final VarHandle ARRAY_LONG =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -48,6 +62,20 @@ public final class LogEntry {
     public static int computeSizeBytes(int keyLength, int valueLength) {
         return Math.max(
                 MIN_BYTES, (int) LogFile.alignUp((long) KEY_OFFSET + keyLength + Math.max(0, valueLength), Long.BYTES));
+    }
+
+    /** Returns the size of the entry of {@code record}, or an upper bound if that has an extension. */
+    public static int estimateSizeBytes(RecordBuffer record) {
+        return computeSizeBytes(
+                record.getKeyLength() + record.getExtension().estimateSizeBytes(), record.getValueLength());
+    }
+
+    /** Like {@link #estimateSizeBytes(RecordBuffer)}. A null {@code value} stands for an erasure. */
+    public static int estimateSizeBytes(Key key, @Nullable VersionedValue value) {
+        return value == null
+                ? computeSizeBytes(key.getBytes().length, 0)
+                : computeSizeBytes(
+                        key.getBytes().length + value.extension().estimateSizeBytes(), value.getValueLength());
     }
 
     /**
@@ -64,16 +92,33 @@ public final class LogEntry {
             boolean replacesSideRows) {
         int keyLength = record.getKeyLength();
         int valueLength = Math.max(0, record.getValueLength());
-        int flags = (replacesSideRows ? REPLACES_SIDE_ROWS : 0)
+        byte[] extension = record.getExtension().isNone()
+                ? NO_BYTES
+                : record.getExtension().toBytes();
+        int flags = (extension.length << EXTENSION_LENGTH_SHIFT)
+                | (replacesSideRows ? REPLACES_SIDE_ROWS : 0)
                 | (record.isAbsent() ? ERASURE : 0)
                 | (record.isTombstone() ? TOMBSTONE : 0);
-        clearPadding(memory, offset, keyLength + valueLength);
+        clearPadding(memory, offset, keyLength + extension.length + valueLength);
         writePrefix(memory, offset, valueLength, keyLength, flags, record.getToken());
         memory.set(LONG, offset + TIMESTAMP_OFFSET, record.getTimestampMicros());
         memory.set(LONG, offset + WRITE_ID_OFFSET, record.getWriteId());
         memory.set(LONG, offset + EXPIRY_OFFSET, record.getExpiresAtMillis());
         MemorySegment.copy(record.getKeyBytes(), 0, memory, JAVA_BYTE, offset + KEY_OFFSET, keyLength);
-        MemorySegment.copy(valueSource, valueOffset, memory, JAVA_BYTE, offset + KEY_OFFSET + keyLength, valueLength);
+        long extensionOffset = offset + KEY_OFFSET + keyLength;
+        if (extension.length > 0) {
+            MemorySegment.copy(extension, 0, memory, JAVA_BYTE, extensionOffset, extension.length);
+        }
+        MemorySegment.copy(
+                valueSource, valueOffset, memory, JAVA_BYTE, extensionOffset + extension.length, valueLength);
+    }
+
+    /** Makes the entry at {@code offset}, which was written with an empty value, a header update. */
+    public static void markHeaderUpdate(MemorySegment memory, long offset) {
+        memory.set(
+                INT,
+                offset + KEY_LENGTH_OFFSET,
+                memory.get(INT, offset + KEY_LENGTH_OFFSET) | (HEADER_UPDATE << Short.SIZE));
     }
 
     public static void writeRangeErasure(MemorySegment memory, long offset, TokenRange range) {
@@ -88,7 +133,12 @@ public final class LogEntry {
     }
 
     public static int getSizeBytes(MemorySegment memory, long offset) {
-        return computeSizeBytes(getKeyLength(memory, offset), getValueLength(memory, offset));
+        return computeSizeBytes(getHeaderBytes(memory, offset) - KEY_OFFSET, getValueLength(memory, offset));
+    }
+
+    /** Returns the size of the entry up to its value. */
+    public static int getHeaderBytes(MemorySegment memory, long offset) {
+        return KEY_OFFSET + getKeyLength(memory, offset) + getExtensionLength(memory, offset);
     }
 
     public static int getKeyLength(MemorySegment memory, long offset) {
@@ -110,6 +160,14 @@ public final class LogEntry {
 
     public static boolean isRangeErasure(MemorySegment memory, long offset) {
         return hasFlag(memory, offset, RANGE_ERASURE);
+    }
+
+    public static boolean isHeaderUpdate(MemorySegment memory, long offset) {
+        return hasFlag(memory, offset, HEADER_UPDATE);
+    }
+
+    public static boolean hasExtension(MemorySegment memory, long offset) {
+        return getExtensionLength(memory, offset) > 0;
     }
 
     public static boolean replacesSideRows(MemorySegment memory, long offset) {
@@ -147,8 +205,34 @@ public final class LogEntry {
         target.setToken(getToken(memory, offset));
     }
 
-    /** Sets the record of {@code target}, without loading its value. */
+    /** Sets the record of {@code target}, without loading its value. Nothing may overwrite the entry meanwhile. */
     public static void readHeader(MemorySegment memory, long offset, RecordBuffer target) {
+        readFixedHeader(memory, offset, target);
+        if (hasExtension(memory, offset)) {
+            byte[] extension = copyExtension(memory, offset);
+            target.setExtension(RecordExtension.fromBytes(extension, 0, extension.length));
+        }
+    }
+
+    /** Sets the record of {@code target}, with its value. Nothing may overwrite the entry meanwhile. */
+    public static void readRecord(MemorySegment memory, long offset, RecordBuffer target) {
+        readHeader(memory, offset, target);
+        if (target.hasValue()) {
+            target.shareValue(memory.asSlice(offset + getHeaderBytes(memory, offset), target.getValueLength())
+                    .toArray(JAVA_BYTE));
+        }
+    }
+
+    /** Returns the encoded extension. */
+    public static byte[] copyExtension(MemorySegment memory, long offset) {
+        var extension = new byte[getExtensionLength(memory, offset)];
+        MemorySegment.copy(
+                memory, JAVA_BYTE, offset + KEY_OFFSET + getKeyLength(memory, offset), extension, 0, extension.length);
+        return extension;
+    }
+
+    /** Like {@link #readHeader}, without the extension. */
+    public static void readFixedHeader(MemorySegment memory, long offset, RecordBuffer target) {
         if (!isRecord(memory, offset)) {
             target.setAbsent();
             return;
@@ -167,6 +251,12 @@ public final class LogEntry {
             ranges.add(new TokenRange(getToken(memory, offset), memory.get(LONG, offset + TIMESTAMP_OFFSET)));
         }
         return ranges;
+    }
+
+    private static int getExtensionLength(MemorySegment memory, long offset) {
+        return Math.min(
+                RecordExtension.MAX_BYTES,
+                memory.get(INT, offset + KEY_LENGTH_OFFSET) >>> (Short.SIZE + EXTENSION_LENGTH_SHIFT));
     }
 
     private static long compareWord(MemorySegment memory, long keyOffset, byte[] key, int index) {

@@ -3,6 +3,7 @@ package dev.tessaline.server.storage.format;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.core.store.RecordExtension;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
@@ -17,20 +18,24 @@ import org.rocksdb.RocksDBException;
  *
  * <pre>
  * key:   token with its sign bit inverted (8) | key bytes
- * value: flags (1) | timestampMicros (8) | writeId (8) | expiresAtMillis (8) | value bytes
+ * value: flags (1) | timestampMicros (8) | writeId (8) | expiresAtMillis (8) | extension | value bytes
  * </pre>
  *
- * If the value is separate, the row may have its length (4) instead, which earlier releases ignore.
+ * If the value is separate, the row may have its length (4) instead, which earlier releases ignore. Since data format
+ * 6, a flag announces the {@link RecordExtension}, which starts with its length (2).
  */
 public final class RowCodec {
-    public static final int HEADER_BYTES = 25;
+    private static final int FIXED_HEADER_BYTES = 25;
     private static final byte TOMBSTONE_FLAG = 1;
     private static final byte LARGE_FLAG = 2;
+    private static final byte EXTENSION_FLAG = 4;
+    private static final int EXTENSION_OFFSET = FIXED_HEADER_BYTES + Short.BYTES;
+    private static final byte[] NO_BYTES = {};
     private static final int MIN_LARGE_VALUE_BYTES = 4096;
 
     /** No row key is longer, and no row outside {@link ColdFamily#LARGE_VALUES}. */
     public static final int MAX_INLINE_BYTES =
-            Math.max(Long.BYTES + Key.MAX_BYTES, HEADER_BYTES + MIN_LARGE_VALUE_BYTES);
+            Math.max(Long.BYTES + Key.MAX_BYTES, EXTENSION_OFFSET + RecordExtension.MAX_BYTES + MIN_LARGE_VALUE_BYTES);
 
     private RowCodec() {}
 
@@ -53,8 +58,11 @@ public final class RowCodec {
         }
         // Earlier releases also wrote this row for permanent tombstones, so those still count as having side rows.
         boolean permanent = value.isTombstone() && value.version().hasReportHistory();
-        if (isPurgeCandidate(value.isTombstone(), value.expiresAtMillis()) && !permanent) {
+        if ((isPurgeCandidate(value.isTombstone(), value.expiresAtMillis()) && !permanent) || value.hasOpenPromise()) {
             consumer.acceptRow(ColdFamily.PURGE_CANDIDATES, encodeHeader(value));
+        }
+        if (!value.extension().promise().isNone()) {
+            consumer.acceptRow(ColdFamily.CHECKPOINT, NO_BYTES);
         }
     }
 
@@ -69,16 +77,23 @@ public final class RowCodec {
     public static boolean isPurgeCandidate(RecordBuffer record) {
         return !record.isAbsent()
                 && RecordHeader.computePurgeDueMillis(
-                                record.getVersion(), record.isTombstone(), record.getExpiresAtMillis())
+                                record.getVersion(),
+                                record.isTombstone(),
+                                record.getExpiresAtMillis(),
+                                record.getPromise())
                         != Long.MAX_VALUE;
     }
 
     public static boolean needsSideRows(RecordBuffer record) {
-        return isLarge(record.getValueLength()) || isPurgeCandidate(record.isTombstone(), record.getExpiresAtMillis());
+        return isLarge(record.getValueLength())
+                || isPurgeCandidate(record.isTombstone(), record.getExpiresAtMillis())
+                || record.hasOpenPromise();
     }
 
     public static boolean needsSideRows(VersionedValue value) {
-        return isLarge(value.getValueLength()) || isPurgeCandidate(value.isTombstone(), value.expiresAtMillis());
+        return isLarge(value.getValueLength())
+                || isPurgeCandidate(value.isTombstone(), value.expiresAtMillis())
+                || value.hasOpenPromise();
     }
 
     /** Returns whether the value of a record's row is in {@link ColdFamily#LARGE_VALUES}. */
@@ -86,10 +101,21 @@ public final class RowCodec {
         return (row[0] & LARGE_FLAG) != 0;
     }
 
+    public static boolean hasExtension(byte[] row) {
+        return (row[0] & EXTENSION_FLAG) != 0;
+    }
+
+    /** Returns the size of {@code row} up to its value. All rows of one record agree on it. */
+    public static int getHeaderBytes(byte[] row) {
+        return hasExtension(row)
+                ? EXTENSION_OFFSET + ByteBuffer.wrap(row).getShort(FIXED_HEADER_BYTES)
+                : FIXED_HEADER_BYTES;
+    }
+
     /** Returns the length of the separate value of {@code row}, unless a release before 0.5.0 wrote that row. */
     public static OptionalInt decodeSeparateLength(byte[] row) {
-        return row.length > HEADER_BYTES
-                ? OptionalInt.of(ByteBuffer.wrap(row).getInt(HEADER_BYTES))
+        return row.length > getHeaderBytes(row)
+                ? OptionalInt.of(ByteBuffer.wrap(row).getInt(getHeaderBytes(row)))
                 : OptionalInt.empty();
     }
 
@@ -99,7 +125,10 @@ public final class RowCodec {
         }
         RecordHeader header = decodeHeader(key, row);
         return new KeyState(
-                header, hasSeparateValue(row) || isPurgeCandidate(header.tombstone(), header.expiresAtMillis()));
+                header,
+                hasSeparateValue(row)
+                        || isPurgeCandidate(header.tombstone(), header.expiresAtMillis())
+                        || header.hasOpenPromise());
     }
 
     public static byte[] encodeKey(Key key) {
@@ -144,18 +173,31 @@ public final class RowCodec {
     }
 
     private static ByteBuffer encodeHeader(VersionedValue value, int extraBytes) {
-        int flags = (value.isTombstone() ? TOMBSTONE_FLAG : 0) | (isLarge(value.getValueLength()) ? LARGE_FLAG : 0);
-        return ByteBuffer.allocate(HEADER_BYTES + extraBytes)
+        byte[] extension =
+                value.extension().isNone() ? NO_BYTES : value.extension().toBytes();
+        int flags = (value.isTombstone() ? TOMBSTONE_FLAG : 0)
+                | (isLarge(value.getValueLength()) ? LARGE_FLAG : 0)
+                | (extension.length > 0 ? EXTENSION_FLAG : 0);
+        int headerBytes = extension.length > 0 ? EXTENSION_OFFSET + extension.length : FIXED_HEADER_BYTES;
+        ByteBuffer row = ByteBuffer.allocate(headerBytes + extraBytes)
                 .put((byte) flags)
                 .putLong(value.version().timestampMicros())
                 .putLong(value.version().writeId())
                 .putLong(value.expiresAtMillis());
+        return extension.length > 0 ? row.putShort((short) extension.length).put(extension) : row;
     }
 
     public static RecordHeader decodeHeader(Key key, byte[] row) {
         ByteBuffer buffer = ByteBuffer.wrap(row);
         boolean tombstone = (buffer.get() & TOMBSTONE_FLAG) != 0;
-        return new RecordHeader(key, new Version(buffer.getLong(), buffer.getLong()), tombstone, buffer.getLong());
+        return new RecordHeader(
+                key,
+                new Version(buffer.getLong(), buffer.getLong()),
+                tombstone,
+                buffer.getLong(),
+                hasExtension(row)
+                        ? RecordExtension.fromBytes(row, EXTENSION_OFFSET, buffer.getShort())
+                        : RecordExtension.NONE);
     }
 
     public static VersionedValue decodeValue(Key key, byte[] row) {
@@ -164,7 +206,7 @@ public final class RowCodec {
 
     public static VersionedValue decodeValue(Key key, byte[] row, int rowLength) {
         RecordHeader header = decodeHeader(key, row);
-        byte[] value = header.tombstone() ? null : Arrays.copyOfRange(row, HEADER_BYTES, rowLength);
-        return new VersionedValue(header.version(), value, header.expiresAtMillis());
+        byte[] value = header.tombstone() ? null : Arrays.copyOfRange(row, getHeaderBytes(row), rowLength);
+        return new VersionedValue(header.version(), value, header.expiresAtMillis(), header.extension());
     }
 }

@@ -27,6 +27,7 @@ final class EntryIndexer {
         long purgeDueMillis;
         boolean isRecord;
         boolean hasValue;
+        boolean isHeaderUpdate;
         boolean endsDeletion;
     }
 
@@ -75,7 +76,7 @@ final class EntryIndexer {
                 offset < payloadOffset + frame.payloadBytes() && !LogEntry.isRangeErasure(frameBuffer, offset);
                 offset += LogEntry.getSizeBytes(frameBuffer, offset)) {
             tokens[count++] = LogEntry.getToken(frameBuffer, offset);
-            headerBytes += HeaderLog.computeSizeBytes(LogEntry.getKeyLength(frameBuffer, offset));
+            headerBytes += HeaderLog.computeSizeBytes(LogEntry.getHeaderBytes(frameBuffer, offset));
         }
         prefetcher.prefetchHeaders(tokens, count);
         return headerBytes;
@@ -91,7 +92,7 @@ final class EntryIndexer {
             LogEntry.readKey(frameBuffer, payloadOffset + distance, record);
             LogEntry.readHeader(frameBuffer, payloadOffset + distance, record);
             copyEntry(payloadOffset + distance, payloadPosition + distance, entries.get(entryCount));
-            distance += LogEntry.computeSizeBytes(record.getKeyLength(), record.getValueLength());
+            distance += LogEntry.getSizeBytes(frameBuffer, payloadOffset + distance);
         }
     }
 
@@ -113,7 +114,7 @@ final class EntryIndexer {
 
     private void copyEntry(long offset, long logPosition, CopiedEntry entry) {
         long replacedAddress = index.findKey(record, headers.getHead(), headers);
-        long valueOffset = offset + LogEntry.KEY_OFFSET + record.getKeyLength();
+        long valueOffset = offset + LogEntry.getHeaderBytes(frameBuffer, offset);
         int valueLength = Math.max(0, record.getValueLength());
         boolean cached = replacedAddress == HotIndex.NOT_FOUND
                 || logPosition - headers.getLogPosition(replacedAddress) <= cachedLogBytes
@@ -128,9 +129,10 @@ final class EntryIndexer {
                 ? RecordHeader.addValueChecksum(computeFingerprint(), record.getExpiresAtMillis(), valueChecksum)
                 : computeFingerprint();
         entry.purgeDueMillis = RecordHeader.computePurgeDueMillis(
-                record.getVersion(), record.isTombstone(), record.getExpiresAtMillis());
+                record.getVersion(), record.isTombstone(), record.getExpiresAtMillis(), record.getPromise());
         entry.isRecord = !record.isAbsent();
         entry.hasValue = record.hasValue();
+        entry.isHeaderUpdate = LogEntry.isHeaderUpdate(frameBuffer, offset);
         entry.endsDeletion = record.isAbsent() || record.isPermanentTombstone();
     }
 
@@ -138,13 +140,23 @@ final class EntryIndexer {
         boolean purgeCandidate = entry.purgeDueMillis != Long.MAX_VALUE;
         long reference = HotIndex.createReference(entry.address, entry.hasValue, purgeCandidate);
         long replacedAddress = entry.replacedAddress;
-        if (replacedAddress < head || !index.tryReplace(entry.token, replacedAddress, reference)) {
-            // The key is new, has left the log meanwhile, or has an earlier entry in this frame.
+        if (entry.isHeaderUpdate
+                || replacedAddress < head
+                || !index.tryReplace(entry.token, replacedAddress, reference)) {
+            // The entry needs its base, or the key is new, has left the log meanwhile, or is earlier in this frame.
             headers.readEntry(entry.address, record);
             replacedAddress = index.findKey(record, head, headers);
+            if (entry.isHeaderUpdate) {
+                headers.setBaseAddress(
+                        entry.address,
+                        replacedAddress == HotIndex.NOT_FOUND
+                                ? replacedAddress
+                                : headers.getBaseAddress(replacedAddress));
+            }
             index.put(entry.token, reference, replacedAddress, head);
         }
-        if (replacedAddress != HotIndex.NOT_FOUND) {
+        if (replacedAddress != HotIndex.NOT_FOUND
+                && (!entry.isHeaderUpdate || headers.isHeaderUpdate(replacedAddress))) {
             headers.markReplaced(replacedAddress);
         }
         if (purgeCandidate) {
@@ -153,12 +165,13 @@ final class EntryIndexer {
     }
 
     private long computeFingerprint() {
-        return RecordHeader.computeFingerprint(
+        long fingerprint = RecordHeader.computeFingerprint(
                 RecordHeader.HASHER.hashBytesToLong(record.getKeyBytes(), 0, record.getKeyLength()),
                 record.getTimestampMicros(),
                 record.getWriteId(),
                 record.isTombstone(),
                 record.getExpiresAtMillis());
+        return RecordHeader.addPromise(fingerprint, record.getPromise());
     }
 
     private int computeChecksum(int offset, int length) {

@@ -3,8 +3,8 @@ package dev.tessaline.server.storage.hot;
 import static dev.tessaline.server.storage.log.FrameHeader.INT;
 import static dev.tessaline.server.storage.log.FrameHeader.LONG;
 
-import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.core.store.RecordExtension;
 import dev.tessaline.server.storage.format.LogEntry;
 import dev.tessaline.server.storage.format.RowCodec;
 import dev.tessaline.server.storage.log.FrameHeader;
@@ -19,10 +19,12 @@ import java.lang.invoke.VarHandle;
  *
  * <pre>
  * position in the {@link ValueRing} (8) | log position of the entry, with two flags in its low bits (8) | CRC32C of the value (4)
- * the {@link LogEntry} up to the end of its key | padding to a multiple of 8 bytes
+ * the {@link LogEntry} up to its value | padding to a multiple of 8 bytes
  * </pre>
  *
- * A frame without keys has one placeholder. No header spans two pages. Threads use it as they do a {@link PagedRing}.
+ * In a header update, the first field is the address of its base, or {@link HotStore#NOT_FOUND}. A base that is not
+ * retained is in the cold store. A frame without keys has one placeholder.
+ * No header spans two pages. Threads use it as they do a {@link PagedRing}.
  */
 public final class HeaderLog {
     private static final int LOG_POSITION_OFFSET = 8;
@@ -30,7 +32,7 @@ public final class HeaderLog {
     private static final int ENTRY_OFFSET = 20;
     private static final long FRAME_START_FLAG = 1;
     private static final long REPLACED_FLAG = 2;
-    private static final int MAX_HEADER_BYTES = computeSizeBytes(Key.MAX_BYTES);
+    private static final int MAX_HEADER_BYTES = computeSizeBytes(LogEntry.MAX_HEADER_BYTES);
     private static final int SHORT_KEY_BYTES = 16;
 
     private final MemorySegment memory;
@@ -43,8 +45,9 @@ public final class HeaderLog {
         ring = new PagedRing(pool, pageReclaimer);
     }
 
-    public static int computeSizeBytes(int keyLength) {
-        return (int) LogFile.alignUp((long) ENTRY_OFFSET + LogEntry.KEY_OFFSET + keyLength, Long.BYTES);
+    /** Returns the size of the header of an entry with that {@link LogEntry#getHeaderBytes}. */
+    public static int computeSizeBytes(int entryHeaderBytes) {
+        return (int) LogFile.alignUp((long) ENTRY_OFFSET + entryHeaderBytes, Long.BYTES);
     }
 
     public long getHead() {
@@ -61,7 +64,7 @@ public final class HeaderLog {
     }
 
     public long getNextAddress(long address) {
-        return skipPageEnd(address + computeSizeBytes(LogEntry.getKeyLength(memory, getEntryOffset(address))));
+        return skipPageEnd(address + computeSizeBytes(LogEntry.getHeaderBytes(memory, getEntryOffset(address))));
     }
 
     public long getLogPosition(long address) {
@@ -103,12 +106,12 @@ public final class HeaderLog {
 
     /** Appends the header of the entry at {@code entryOffset} of {@code source}, and returns its address. */
     long append(MemorySegment source, long entryOffset, long logPosition, long valuePosition, int valueChecksum) {
-        int keyLength = LogEntry.getKeyLength(source, entryOffset);
-        long address = allocateHeader(keyLength, logPosition);
+        int entryHeaderBytes = LogEntry.getHeaderBytes(source, entryOffset);
+        long address = allocateHeader(entryHeaderBytes, logPosition);
         long offset = ring.getOffset(address);
         memory.set(LONG, offset, valuePosition);
         memory.set(INT, offset + CHECKSUM_OFFSET, valueChecksum);
-        MemorySegment.copy(source, entryOffset, memory, offset + ENTRY_OFFSET, LogEntry.KEY_OFFSET + (long) keyLength);
+        MemorySegment.copy(source, entryOffset, memory, offset + ENTRY_OFFSET, entryHeaderBytes);
         return address;
     }
 
@@ -120,7 +123,7 @@ public final class HeaderLog {
     /** Ends the headers of {@code frame}. */
     void finishFrame(FrameHeader frame) {
         if (tail == visibleTail) {
-            long address = allocateHeader(0, frame.getPayloadStart());
+            long address = allocateHeader(LogEntry.KEY_OFFSET, frame.getPayloadStart());
             LogEntry.writePlaceholder(memory, getEntryOffset(address));
             markReplaced(address);
         }
@@ -184,7 +187,33 @@ public final class HeaderLog {
     }
 
     void readHeader(long address, RecordBuffer target) {
-        LogEntry.readHeader(memory, getEntryOffset(address), target);
+        long offset = getEntryOffset(address);
+        LogEntry.readFixedHeader(memory, offset, target);
+        if (LogEntry.hasExtension(memory, offset)) {
+            byte[] extension = LogEntry.copyExtension(memory, offset);
+            // The bytes of a reused page may not decode.
+            if (isRetained(address)) {
+                target.setExtension(RecordExtension.fromBytes(extension, 0, extension.length));
+            }
+        }
+    }
+
+    boolean isHeaderUpdate(long address) {
+        return LogEntry.isHeaderUpdate(memory, getEntryOffset(address));
+    }
+
+    /** Returns the address of the entry with the value of the one at {@code address}. Only that of a header update differs. */
+    long getBaseAddress(long address) {
+        return isHeaderUpdate(address) ? memory.get(LONG, ring.getOffset(address)) : address;
+    }
+
+    /** Completes a header update, before it is indexed. */
+    void setBaseAddress(long address, long baseAddress) {
+        memory.set(LONG, ring.getOffset(address), baseAddress);
+    }
+
+    long getValueLogPosition(long address) {
+        return getLogPosition(address) + LogEntry.getHeaderBytes(memory, getEntryOffset(address));
     }
 
     int getValueChecksum(long address) {
@@ -200,7 +229,7 @@ public final class HeaderLog {
         memory.set(LONG, ring.getOffset(address), valuePosition);
     }
 
-    /** Notes that a later entry has the key of this one, which spares a checkpoint the lookup. */
+    /** Notes that the latest entry of the key does not need this one, which spares a checkpoint the lookup. */
     void markReplaced(long address) {
         long offset = ring.getOffset(address) + LOG_POSITION_OFFSET;
         VarHandle.storeStoreFence();
@@ -211,14 +240,14 @@ public final class HeaderLog {
         return (memory.get(LONG, ring.getOffset(address) + LOG_POSITION_OFFSET) & REPLACED_FLAG) != 0;
     }
 
-    private long allocateHeader(int keyLength, long logPosition) {
+    private long allocateHeader(int entryHeaderBytes, long logPosition) {
         long address = tail;
         ring.extendTo(address + 1);
         memory.set(
                 LONG,
                 ring.getOffset(address) + LOG_POSITION_OFFSET,
                 logPosition | (address == visibleTail ? FRAME_START_FLAG : 0));
-        tail = skipPageEnd(address + computeSizeBytes(keyLength));
+        tail = skipPageEnd(address + computeSizeBytes(entryHeaderBytes));
         return address;
     }
 

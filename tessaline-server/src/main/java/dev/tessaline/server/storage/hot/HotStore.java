@@ -26,6 +26,9 @@ import java.util.stream.LongStream;
  * <p>Reads take no lock and may run on any thread. A reader notes the head before it consults the index: a key that has
  * no entry from that head on is then in the cold store, or nowhere. If the head passes an entry while it is being read,
  * the reader starts again rather than turn to the cold store, because a checkpoint skips overwritten entries.
+ *
+ * <p>The latest entry may be a header update, whose value is that of an earlier entry or of the cold store's record. A
+ * checkpoint therefore copies the base of such an entry, although it is not the latest.
  */
 public final class HotStore implements Closeable {
     /** The address of a key that has no entry. */
@@ -226,12 +229,34 @@ public final class HotStore implements Closeable {
         }
     }
 
+    /** Returns whether {@code record}, which was read at {@code address}, is a header update. */
+    public boolean isHeaderUpdate(long address, RecordBuffer record) {
+        return record.getValueLength() == 0 && headers.isHeaderUpdate(address);
+    }
+
+    /**
+     * Reads the base of the header update at {@code address} into {@code target}, without its key and value.
+     *
+     * @return the address of the base, or {@link #NOT_FOUND} if the log does not have it
+     */
+    public long readBaseHeader(long address, RecordBuffer target) {
+        long baseAddress = headers.getBaseAddress(address);
+        if (!headers.isRetained(address) || !headers.isRetained(baseAddress)) {
+            return NOT_FOUND;
+        }
+        headers.readHeader(baseAddress, target);
+        return headers.isRetained(baseAddress) ? baseAddress : NOT_FOUND;
+    }
+
     /** Notes that a client needs the value of {@code token}, so that its next value is kept in memory. */
     public void recordRead(long token) {
         values.recordRead(token);
     }
 
-    /** Loads the value of {@code record}, whose header was read at {@code address}. Returns false unless it is in memory. */
+    /**
+     * Loads the value of {@code record}, whose header was read at {@code address} and is no header update. Returns false
+     * unless it is in memory.
+     */
     public boolean tryLoadValue(long address, RecordBuffer record) {
         long valuePosition = headers.getValuePosition(address);
         return headers.isRetained(address) && values.tryLoad(valuePosition, record);
@@ -242,7 +267,7 @@ public final class HotStore implements Closeable {
         if (tryLoadValue(address, record)) {
             return true;
         }
-        long position = headers.getLogPosition(address) + LogEntry.KEY_OFFSET + record.getKeyLength();
+        long position = headers.getValueLogPosition(address);
         int checksum = headers.getValueChecksum(address);
         int length = record.getValueLength();
         return headers.isRetained(address) && reader.tryRead(position, record.prepareValue(length), length, checksum);
@@ -263,10 +288,15 @@ public final class HotStore implements Closeable {
         }
     }
 
-    /** Returns whether no later entry has replaced or erased the one at {@code address}. */
-    public boolean isLatest(long address) {
+    /** Returns whether the entry at {@code address} is the latest of its key, or the base of the latest. */
+    public boolean isLive(long address) {
         return !headers.isMarkedReplaced(address)
-                && index.find(headers.getToken(address), address, other -> other == address) == address;
+                && index.find(
+                                headers.getToken(address),
+                                address,
+                                other -> other == address || headers.getBaseAddress(other) == address)
+                        != NOT_FOUND
+                && headers.isRetained(address);
     }
 
     /** Returns the tokens of a prefix of {@code range}: at least {@code minCount}, unless the range has fewer. */

@@ -69,6 +69,11 @@ public record StorageSettings(long memoryBytes) {
         return Math.min(memoryBytes / 64, MAX_TOKEN_FILTER_BYTES);
     }
 
+    /** Returns the heap size of the filters that rule out keys for which the tables have no promise. */
+    public long getPromiseFilterBytes() {
+        return getTokenFilterBytes() / 4;
+    }
+
     /** Returns the heap size of queued writes above which further writes are refused. */
     public long getMaxQueuedBytes() {
         return Math.clamp(memoryBytes / 16, 12L << 20, 256L << 20);

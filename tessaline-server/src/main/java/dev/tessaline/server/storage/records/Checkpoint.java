@@ -14,8 +14,8 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * One advance of the log's head: it copies the entries that are still the latest of their keys to the cold store. It
- * copies runs of them in key order, in which a memtable takes them with few cache misses. Of an overwritten entry it reads
+ * One advance of the log's head: it copies the entries that are still {@linkplain HotStore#isLive live} to the cold
+ * store. It copies runs of them in key order, in which a memtable takes them with few cache misses. Of an overwritten entry it reads
  * only the header in memory.
  */
 public final class Checkpoint {
@@ -53,7 +53,7 @@ public final class Checkpoint {
                     position = headers.getFramePosition(address);
                     break;
                 }
-                if (hot.isLatest(address)) {
+                if (hot.isLive(address)) {
                     copyEntry(address, reader);
                 }
             }
@@ -66,7 +66,15 @@ public final class Checkpoint {
 
     private void copyEntry(long address, LogReader reader) throws IOException {
         headers.readEntry(address, record);
-        if (record.hasValue() && !hot.loadValue(address, record, reader)) {
+        if (hot.isHeaderUpdate(address, record)) {
+            if (cold.hasFailedWrite()) {
+                // Only a write reopens the tables, which may hold the base.
+                cold.write(List.of(), hot.getLog().getHead());
+            }
+            if (!records.loadBaseValue(address, record, VersionedValue.MAX_VALUE_BYTES)) {
+                return;
+            }
+        } else if (record.hasValue() && !hot.loadValue(address, record, reader)) {
             throw new IllegalStateException("the head passed address %d during a checkpoint".formatted(address));
         }
         var change = new LogChange.OfKey(record.toKey(), record.toRecord(), headers.replacesSideRows(address));
@@ -98,7 +106,6 @@ public final class Checkpoint {
     }
 
     private static int computeSizeBytes(LogChange.OfKey change) {
-        VersionedValue value = change.value();
-        return LogEntry.computeSizeBytes(change.key().getBytes().length, value == null ? 0 : value.getValueLength());
+        return LogEntry.estimateSizeBytes(change.key(), change.value());
     }
 }

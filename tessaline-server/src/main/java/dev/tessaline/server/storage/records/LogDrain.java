@@ -4,6 +4,7 @@ import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.cold.ColdStore;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.format.LogChange;
@@ -13,11 +14,11 @@ import dev.tessaline.server.storage.log.RingLog;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Empties a log into the cold store without indexing it, because its keys exceed the memory. The first pass verifies the log and
@@ -34,7 +35,7 @@ final class LogDrain {
     /** The erasures of the frames that the second pass has not reached, by position. */
     private final NavigableMap<Long, List<TokenRange>> erasures = new TreeMap<>();
 
-    private final NavigableMap<Key, LogChange> batch = new TreeMap<>();
+    private final NavigableMap<Key, LogChange.OfKey> batch = new TreeMap<>();
     private RangeSet laterErasedRanges = RangeSet.EMPTY;
     private long batchBytes;
 
@@ -94,20 +95,33 @@ final class LogDrain {
                 continue;
             }
             LogEntry.readKey(buffer, offset, record);
-            LogEntry.readHeader(buffer, offset, record);
-            if (record.hasValue()) {
-                record.shareValue(
-                        buffer.asSlice(offset + LogEntry.KEY_OFFSET + record.getKeyLength(), record.getValueLength())
-                                .toArray(ValueLayout.JAVA_BYTE));
+            LogEntry.readRecord(buffer, offset, record);
+            Key key = record.toKey();
+            if (LogEntry.isHeaderUpdate(buffer, offset)) {
+                // The base is missing or wrong only if a later entry, which is copied afterwards, has replaced it.
+                VersionedValue base = readCopiedRecord(key);
+                if (base == null || base.value() == null) {
+                    continue;
+                }
+                record.shareValue(base.value());
             }
             // An unfinished checkpoint may have copied a later entry of the key, with side rows.
-            Key key = record.toKey();
             batch.put(key, new LogChange.OfKey(key, record.toRecord(), true));
-            batchBytes += LogEntry.getSizeBytes(buffer, offset);
+            batchBytes += LogEntry.estimateSizeBytes(record);
             if (batchBytes >= BATCH_BYTES) {
                 writeBatch(head);
             }
         }
+    }
+
+    private @Nullable VersionedValue readCopiedRecord(Key key) throws IOException {
+        LogChange.OfKey change = batch.get(key);
+        if (change != null) {
+            return change.value();
+        }
+        RecordBuffer copied = RecordBuffer.of(key, null);
+        cold.getReader().read(copied, VersionedValue.MAX_VALUE_BYTES);
+        return copied.toRecord();
     }
 
     private void writeBatch(long checkpoint) throws IOException {

@@ -28,8 +28,8 @@ final class MergingScan<T> {
     /** Each pass costs a seek in every level of the cold store, and each listed token a little of the index. */
     private static final int TOKENS_PER_PASS = 1024;
 
-    /** A row whose item, at {@code itemIndex}, is a placeholder of the right size. */
-    private record UnloadedRow(int itemIndex, HotStore.Row row) {}
+    /** A row whose item, at {@code itemIndex}, is a placeholder. It has the right size, unless it is a header update. */
+    private record UnloadedRow(int itemIndex, HotStore.Row row, boolean headerUpdate) {}
 
     private final RecordDatabase records;
     private final ScanKind<T> kind;
@@ -102,11 +102,18 @@ final class MergingScan<T> {
                 coldKey = cursor.readNextKey();
             }
             RecordBuffer record = row.record();
-            if (kind.needsValues() && record.hasValue() && !records.hot().tryLoadValue(row.address(), record)) {
-                unloadedRows.add(new UnloadedRow(items.size(), row));
+            boolean sizeUnknown = kind.needsValues() && records.hot().isHeaderUpdate(row.address(), record);
+            if (sizeUnknown
+                    || (kind.needsValues()
+                            && record.hasValue()
+                            && !records.hot().tryLoadValue(row.address(), record))) {
+                unloadedRows.add(new UnloadedRow(items.size(), row, sizeUnknown));
                 record.shareValue(new byte[record.getValueLength()]);
             }
             advance(key, kind.entryDecoder().decode(record, key));
+            if (sizeUnknown) {
+                return false;
+            }
         }
         return true;
     }
@@ -149,7 +156,9 @@ final class MergingScan<T> {
     /** Replaces the placeholders. A key whose entry has left the log meanwhile gets its present record, if any. */
     private void loadValues(Executor readThreads) throws IOException {
         ParallelReads.readEach(unloadedRows, readThreads, unloaded -> {
-            if (!records.loadValue(unloaded.row().address(), unloaded.row().record())) {
+            if (unloaded.headerUpdate()
+                    || !records.loadValue(
+                            unloaded.row().address(), unloaded.row().record())) {
                 records.read(unloaded.row().record(), VersionedValue.MAX_VALUE_BYTES);
             }
         });

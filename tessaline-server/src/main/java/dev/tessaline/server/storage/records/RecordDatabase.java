@@ -6,9 +6,11 @@ import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Page;
 import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.cold.ColdStore;
 import dev.tessaline.server.storage.cold.ScanKind;
+import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.DiskFullException;
 import dev.tessaline.server.storage.directory.ResourceScope;
@@ -20,6 +22,7 @@ import dev.tessaline.server.storage.memory.StorageSettings;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -97,11 +100,10 @@ public record RecordDatabase(HotStore hot, ColdStore cold, StorageSettings setti
             record.setAbsent();
             return !mayBeCold(record.getToken()) || cold.getReader().tryRead(record, maxValueBytes);
         }
-        if (!record.hasValueWithin(maxValueBytes)) {
-            return true;
+        if (hot.isHeaderUpdate(address, record)) {
+            return maxValueBytes == 0 || tryLoadBaseValue(address, record, maxValueBytes);
         }
-        hot.recordRead(record.getToken());
-        return hot.tryLoadValue(address, record);
+        return tryLoadValue(address, record, maxValueBytes);
     }
 
     /** Like {@link #tryRead}, but waits for the disk if necessary. */
@@ -109,11 +111,9 @@ public record RecordDatabase(HotStore hot, ColdStore cold, StorageSettings setti
         for (long address = hot.readHeader(record, record);
                 address != HotStore.NOT_FOUND;
                 address = hot.readHeader(record, record)) {
-            if (!record.hasValueWithin(maxValueBytes)) {
-                return;
-            }
-            if (loadValue(address, record)) {
-                hot.offerValue(address, record);
+            if (hot.isHeaderUpdate(address, record)
+                    ? maxValueBytes == 0 || loadBaseValue(address, record, maxValueBytes)
+                    : loadAndCacheValue(address, record, maxValueBytes)) {
                 return;
             }
         }
@@ -169,6 +169,69 @@ public record RecordDatabase(HotStore hot, ColdStore cold, StorageSettings setti
         try (LogReader reader = hot.getLog().openReader(0)) {
             return hot.loadValue(address, record, reader);
         }
+    }
+
+    /**
+     * Gives {@code record}, the header update at {@code address}, its value, or only the length if that exceeds {@code
+     * maxValueBytes}. Returns false if the caller must read the key's latest entry again.
+     */
+    boolean loadBaseValue(long address, RecordBuffer record, int maxValueBytes) throws IOException {
+        RecordHeader header = Objects.requireNonNull(record.toHeader());
+        long baseAddress = hot.readBaseHeader(address, record);
+        boolean loaded;
+        if (baseAddress != HotStore.NOT_FOUND) {
+            loaded = loadAndCacheValue(baseAddress, record, maxValueBytes);
+        } else {
+            cold.getReader().read(record, maxValueBytes);
+            // Once the update is replaced, a checkpoint may have skipped its base or copied a later record.
+            loaded = hot.isLive(address);
+        }
+        if (loaded && !applyHeaderUpdate(header, record)) {
+            throw new CorruptionException(
+                    cold.getDirectory(),
+                    "the value of version %s of token %d is missing".formatted(header.version(), record.getToken()));
+        }
+        return loaded;
+    }
+
+    /** Like {@link #loadBaseValue}, but also returns false if that needs the disk. */
+    private boolean tryLoadBaseValue(long address, RecordBuffer record, int maxValueBytes) {
+        RecordHeader header = Objects.requireNonNull(record.toHeader());
+        long baseAddress = hot.readBaseHeader(address, record);
+        boolean loaded = baseAddress != HotStore.NOT_FOUND
+                ? tryLoadValue(baseAddress, record, maxValueBytes)
+                : cold.getReader().tryRead(record, maxValueBytes) && hot.isLive(address);
+        return loaded && applyHeaderUpdate(header, record);
+    }
+
+    /** Returns false if {@code base} cannot be the base of {@code update}. */
+    private static boolean applyHeaderUpdate(RecordHeader update, RecordBuffer base) {
+        if (!base.hasValue()
+                || !base.getVersion().withoutFlags().equals(update.version().withoutFlags())) {
+            return false;
+        }
+        base.setVersion(update.version().timestampMicros(), update.version().writeId(), update.expiresAtMillis());
+        base.setExtension(update.extension());
+        return true;
+    }
+
+    private boolean tryLoadValue(long address, RecordBuffer record, int maxValueBytes) {
+        if (!record.hasValueWithin(maxValueBytes)) {
+            return true;
+        }
+        hot.recordRead(record.getToken());
+        return hot.tryLoadValue(address, record);
+    }
+
+    private boolean loadAndCacheValue(long address, RecordBuffer record, int maxValueBytes) throws IOException {
+        if (!record.hasValueWithin(maxValueBytes)) {
+            return true;
+        }
+        boolean loaded = loadValue(address, record);
+        if (loaded) {
+            hot.offerValue(address, record);
+        }
+        return loaded;
     }
 
     /** Opens the log, unless it may be of another directory than the tables that gave its {@code head}. */
