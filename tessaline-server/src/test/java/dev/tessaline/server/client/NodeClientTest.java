@@ -65,18 +65,12 @@ class NodeClientTest {
         assertThat(commands.getLast()).containsExactly("SET", "key", "value");
     }
 
-    /** A node that is cut off lists only itself, and one of release 0.5.0 has no cluster id. */
+    /** The first host has no quorum, and its cluster id counts nevertheless. */
     @ParameterizedTest
-    @CsvSource({
-        "b1, tessaline_cluster_id:1, true",
-        "a1;b1, '', true",
-        "x1, tessaline_cluster_id:2, false",
-        "x1;y1, '', false"
-    })
-    void aPipelineFailsOverOnlyWithinItsCluster(String listedNodeIds, String info, boolean sameCluster)
-            throws Exception {
-        try (var first = createNode("a1", "tessaline_cluster_id:1", false);
-                var second = createNode(listedNodeIds, info, true)) {
+    @CsvSource({"tessaline_cluster_id:1, true", "tessaline_cluster_id:2, false"})
+    void aPipelineFailsOverOnlyWithinItsCluster(String info, boolean sameCluster) throws Exception {
+        try (var first = createNode("tessaline_cluster_id:1", false);
+                var second = createNode(info, true)) {
             if (sameCluster) {
                 setKey(first.getAddress(), second.getAddress());
             } else {
@@ -89,54 +83,22 @@ class NodeClientTest {
     }
 
     @Test
-    void aPipelineSkipsACutOffNodeWithoutClusterId() throws Exception {
-        try (var cutOff = createNode("c1", "", false);
-                var healthy = createNode("a1;b1", "", true)) {
-            setKey(cutOff.getAddress(), healthy.getAddress());
+    void aPipelineSendsNoWriteToANodeWithoutClusterId() throws Exception {
+        List<String> commandNames = new CopyOnWriteArrayList<>();
+        try (var unidentified = new FakeNode(command -> {
+                    commandNames.add(command.getFirst());
+                    return "OK";
+                });
+                var healthy = createNode("tessaline_cluster_id:1", true)) {
+            setKey(unidentified.getAddress(), healthy.getAddress());
         }
 
+        assertThat(commandNames).containsExactly("INFO");
         assertThat(storedKeys).containsExactly("key");
     }
 
-    /** The first is a node of release 0.6.0, and the second a rack of release 0.5.0. */
-    @ParameterizedTest
-    @CsvSource({"c1, tessaline_cluster_id:1", "c1;c2, ''"})
-    void aPipelineSkipsACutOffFirstHostThatSharesNoIdWithTheOthers(String listedNodeIds, String info) throws Exception {
-        try (var cutOff = createCutOffNode(listedNodeIds, info);
-                var healthy = createNode("a1;b1", "", true)) {
-            setKey(cutOff.getAddress(), healthy.getAddress());
-        }
-
-        assertThat(storedKeys).containsExactly("key");
-    }
-
-    @Test
-    void theClusterIdOfACutOffHostStillExcludesAnotherCluster() throws Exception {
-        try (var cutOff = createCutOffNode("c1", "tessaline_cluster_id:1");
-                var foreign = createNode("x1;y1", "tessaline_cluster_id:2", true)) {
-            assertThatThrownBy(() -> setKey(cutOff.getAddress(), foreign.getAddress()))
-                    .hasMessageContaining("belong to different clusters");
-        }
-
-        assertThat(storedKeys).isEmpty();
-    }
-
-    private static FakeNode createCutOffNode(String listedNodeIds, String info) throws IOException {
+    private FakeNode createNode(String info, boolean hasQuorum) throws IOException {
         return new FakeNode(command -> switch (command.getFirst()) {
-            case "CLUSTER" -> formatNodeList(listedNodeIds);
-            case "INFO" -> info;
-            case "SET", "EXISTS" -> "-NOQUORUM";
-            default -> "OK";
-        });
-    }
-
-    private static String formatNodeList(String listedNodeIds) {
-        return (listedNodeIds + ";").replace(";", " 127.0.0.1:1@2 master\n");
-    }
-
-    private FakeNode createNode(String listedNodeIds, String info, boolean hasQuorum) throws IOException {
-        return new FakeNode(command -> switch (command.getFirst()) {
-            case "CLUSTER" -> formatNodeList(listedNodeIds);
             case "INFO" -> info;
             case "SET" -> hasQuorum && storedKeys.add(command.get(1)) ? "OK" : "-NOQUORUM";
             default -> "OK";

@@ -22,7 +22,8 @@ class RetryingPipelineTest {
     void aHealthyHostIsTriedAfterTheRetryTimeout() throws Exception {
         try (FakeNode first = startFailingNode();
                 FakeNode second = startFailingNode();
-                var healthy = new FakeNode(command -> command.getFirst().equals("CLUSTER") ? "n1\nn2" : "value")) {
+                var healthy = new FakeNode(
+                        command -> command.getFirst().equals("INFO") ? "tessaline_cluster_id:1" : "value")) {
             assertThat(executeGet(first, second, healthy)).containsExactly("value");
         }
     }
