@@ -13,16 +13,17 @@ replaced all the time: by a handoff, a takeover, or a rebuild after a wiped disk
 | Drop promises in a move, and fence old ballots by the range's epoch | Every restart changes an epoch, and ballots would have to carry it through write-backs and repair. Not built. |
 | The promise is a field of the record, and a key with nothing else has a placeholder | Chosen. A prepare is a store, so the argument that a new owner has every store of a quorum covers it. The ownership protocol did not change. |
 
-Fingerprints and `RecordHeader.changes` include the promise, so most of repair needed nothing. Reading every path found four places that did.
+Fingerprints and `RecordHeader.changes` include the promise, so most of repair needed nothing. Reading every path found three places that did.
 
 | Place | What would have gone wrong | Test |
 |---|---|---|
-| `ChangeMerger` looked up only the last listed change of each key | A log may report a prepare without its record. With the entries (value, promise), a replica that had the promise skipped the value and moved its cursor past it. It now combines the entries. | `PromiseRepairTest` |
 | `RecordBatch` admitted a record by its version's timestamp | That of a placeholder is 0. It now counts as old as its promise. | `PromiseRepairTest` |
 | The sweeper turned every candidate into a tombstone | A live value with an open promise is a candidate too, and would have been deleted. `PurgeProtocol.Request` now rejects such a tombstone as well. | `PromisePurgeTest` |
 | Purge rounds built tombstones from the version alone | They replace the record, so the floor and the changes that a retry looks for were lost. | `PromisePurgeTest` |
 
-The simulated disk logs a prepare as a bare placeholder, the less convenient of the two forms that a store may choose.
+`ChangeMerger` looks up only the last listed change of each key. That is sound because the log reports the result of each merge. We first let the simulated disk log a prepare as a
+bare placeholder, expecting the engine to do so. A replica that had the promise then skipped the value before it, and moved its cursor on. The engine logs the whole header
+instead, so the code that combined such entries was deleted, and `ChangePage` states the rule.
 
 ## Closing abandoned promises
 

@@ -77,8 +77,7 @@ public final class DiskImage {
             return false;
         }
         records.put(record.key(), merged);
-        // A store may log a prepare without the record that keeps its promise.
-        changeLog.appendChange(record.value().isPlaceholder() ? record : new KeyedValue(record.key(), merged));
+        changeLog.appendChange(new KeyedValue(record.key(), merged));
         return true;
     }
 

@@ -60,7 +60,8 @@ final class ChangeMerger {
     void mergeChanges(List<RecordHeader> changes, Runnable onDurable) {
         Map<Key, RecordHeader> latestChanges = new LinkedHashMap<>();
         selectUnknown(changes)
-                .forEach(change -> latestChanges.merge(change.key(), change, ChangeMerger::combineChanges));
+                .forEach(change -> latestChanges.merge(
+                        change.key(), change, (first, second) -> second.changes(first) ? second : first));
         List<RecordHeader> repetitions = new ArrayList<>();
         BiConsumer<List<RecordHeader>, Runnable> mergeGroup = (group, onFetched) -> findMissing(group, missing -> {
             List<RecordHeader> firstRequests = new ArrayList<>();
@@ -68,22 +69,6 @@ final class ChangeMerger {
             fetchChanges(firstRequests, onFetched);
         });
         runInGroups(List.copyOf(latestChanges.values()), mergeGroup, () -> awaitOtherPull(repetitions, onDurable));
-    }
-
-    /** Returns a header that stands for both changes of one key. The log may hold a promise apart from its record. */
-    private static RecordHeader combineChanges(RecordHeader first, RecordHeader second) {
-        RecordHeader promisedFirst = inheritPromise(first, second);
-        RecordHeader promisedSecond = inheritPromise(second, first);
-        return promisedSecond.changes(promisedFirst) ? promisedSecond : promisedFirst;
-    }
-
-    private static RecordHeader inheritPromise(RecordHeader header, RecordHeader other) {
-        return new RecordHeader(
-                header.key(),
-                header.version(),
-                header.tombstone(),
-                header.expiresAtMillis(),
-                header.extension().inheritPromise(other.extension()));
     }
 
     /** Waits for as long as some of {@code changes} arrive, and then fetches the rest. */
