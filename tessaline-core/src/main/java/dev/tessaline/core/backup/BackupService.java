@@ -14,6 +14,8 @@ import dev.tessaline.core.store.DataPlaneBarrier;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.MetadataStore;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 
 /** A node's part in backups and restores. Confined to the control loop. */
 public final class BackupService {
@@ -72,6 +74,17 @@ public final class BackupService {
 
     public RestoreAbandonment getAbandonment() {
         return abandonment;
+    }
+
+    /**
+     * Returns a cluster time from which the times of {@code restore --match} are exact, which is 0 in a cluster that was
+     * created at feature level 5. An earlier write counts as made at its timestamp, which a report may have put ahead.
+     */
+    public OptionalLong getWriteTimesStartMicros() {
+        long leadMicros = TimeUnit.MICROSECONDS.convert(replacers.getFirst().getMaxEventTimeLead());
+        return localProcess.getLevel5StartMicros().stream()
+                .map(startMicros -> startMicros == 0 ? 0 : startMicros + leadMicros)
+                .findFirst();
     }
 
     /** Runs {@link KeyReplacer#replaceKeys} on the next data loop. */

@@ -72,11 +72,14 @@ public final class RangeRestore implements LocalCopy.Writer {
         this.range = range;
     }
 
-    /** Adds {@code records}, which are in the range, in key order and not empty. It is fastest if they follow the earlier ones. */
-    public void append(List<KeyedValue> records, Completion outcome) {
+    /** Adds {@code backupRecords}, which are in the range, in key order and not empty. It is fastest if they follow the earlier ones. */
+    public void append(List<KeyedValue> backupRecords, Completion outcome) {
         Completion completion = operationTracker.apply(outcome);
         marker.recordActivity();
-        if (load != null
+        List<KeyedValue> records = BackupRecords.toLoadedRecords(backupRecords);
+        if (records.isEmpty()) {
+            completion.onComplete(abortCause);
+        } else if (load != null
                 && (records.getFirst().key().compareTo(load.lastKey) <= 0
                         || context.settings()
                                 .isLoadComplete(load.sizeBytes, context.getTimeNanos() - load.startNanos))) {

@@ -2,12 +2,11 @@ package dev.tessaline.core.backup;
 
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.VersionedValue;
 import java.time.Duration;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the calls of a {@link KeyReplacer}, and bounds the bytes of the large values that they read. Confined to a data loop. */
@@ -28,18 +27,8 @@ final class ReplacerCalls {
         return failure instanceof RequestException refusal && refusal.getKind() == RequestException.Kind.OVERLOADED;
     }
 
-    Duration getTimeout() {
-        return Duration.ofNanos(timeoutNanos);
-    }
-
-    long createDeadlineNanos() {
-        return environment.clock().getTimeNanos() + timeoutNanos;
-    }
-
-    /** {@code resultHandler} also gets an action that releases the bytes of the result, which it must run once. */
-    <T extends @Nullable Object> ClientCall<T> createCall(
-            BiConsumer<T, Runnable> resultHandler, Consumer<Exception> failureHandler) {
-        long deadlineNanos = createDeadlineNanos();
+    <T extends @Nullable Object> ClientCall<T> createCall(Callback<T> callback) {
+        long deadlineNanos = environment.clock().getTimeNanos() + timeoutNanos;
         return new ClientCall<T>() {
             private int reservedBytes;
 
@@ -69,13 +58,14 @@ final class ReplacerCalls {
 
             @Override
             public void onSuccess(T result) {
-                resultHandler.accept(result, () -> availableBytes += reservedBytes);
+                availableBytes += reservedBytes;
+                callback.onSuccess(result);
             }
 
             @Override
             public void onFailure(Exception cause) {
                 availableBytes += reservedBytes;
-                failureHandler.accept(cause);
+                callback.onFailure(cause);
             }
         };
     }

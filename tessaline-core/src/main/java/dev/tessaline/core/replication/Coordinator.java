@@ -117,15 +117,6 @@ public final class Coordinator implements KeyValueService {
         submit(request);
     }
 
-    @Override
-    public void importRecord(Key key, ImportedRecord record, ClientCall<ImportedRecord.Outcome> call) {
-        new RecordImport(operations, key, record, call).start();
-    }
-
-    public JobWriter getJobWriter() {
-        return operations.jobWriter();
-    }
-
     /** Reads the record of {@code key} without regard to the time. */
     void readRecord(Key key, ClientCall<StoredRecord> call) {
         var request = new CallRequest<StoredRecord>(key, call);

@@ -6,16 +6,16 @@ import java.util.OptionalLong;
  * The arguments of IMPORTRECORD.
  *
  * @param eventTimeMillis present for a report
- * @param reservation empty at first, and then that of the last {@link Reserved}
+ * @param ticket empty at first, and then that of the last {@link Unconfirmed}
  */
 @SuppressWarnings("ArrayRecordComponent") // Instances are never compared, and nobody modifies the arrays.
-public record ImportedRecord(byte[] value, long expiresAtMillis, OptionalLong eventTimeMillis, byte[] reservation) {
+public record ImportedRecord(byte[] value, long expiresAtMillis, OptionalLong eventTimeMillis, byte[] ticket) {
     /** What became of a record. */
     public sealed interface Outcome {}
 
     /** The key holds the record if {@code stored}, and otherwise keeps a value that is later than the report. */
     public record Finished(boolean stored) implements Outcome {}
 
-    /** The job must send the record again with {@code reservation}, which proves that it is still running. */
-    public record Reserved(byte[] reservation) implements Outcome {}
+    /** The job must send the record again with {@code ticket}, which proves that it is still running. */
+    public record Unconfirmed(byte[] ticket) implements Outcome {}
 }

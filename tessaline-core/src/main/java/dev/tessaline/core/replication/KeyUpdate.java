@@ -36,6 +36,14 @@ public interface KeyUpdate {
         return null;
     }
 
+    /**
+     * Returns whether {@link #apply} looks its request id up itself. The coordinator then only records the id with a
+     * change, and a result without a new state is no change.
+     */
+    default boolean checksRequestId() {
+        return false;
+    }
+
     /** Returns whether the update needs a proposal of its own, as it does if it reads or compares a {@link Revision}. */
     default boolean isExclusive() {
         return getRequestId() != null;

@@ -82,8 +82,10 @@ public interface KeyValueService {
      */
     void restoreReport(Key key, EventTimeWrite report, ClientCall<Boolean> call);
 
-    /** Reserves a version for {@code record}, or stores it under its reservation. */
-    void importRecord(Key key, ImportedRecord record, ClientCall<ImportedRecord.Outcome> call);
+    /** Runs one step of a {@link JobUpdate} for {@code record}. */
+    default void importRecord(Key key, ImportedRecord record, ClientCall<ImportedRecord.Outcome> call) {
+        RecordImport.submitImport(this, key, record, call);
+    }
 
     /**
      * Lists the first keys of {@code range} in token order, examining about {@code recordCount} records, or fewer with long keys. A page holds

@@ -58,6 +58,12 @@ final class BackupRestoreCommand extends ClientCommand {
             description = "With --match: count the keys that would be replaced, and change nothing.")
     private boolean dryRun;
 
+    @Option(
+            names = "--accept-unknown-write-times",
+            description =
+                    "With --match: accept times at which a release before 0.7.0 may have written. They can miss or misplace the keys of its imports and restores, and those with a timestamp in the future.")
+    private boolean acceptsUnknownWriteTimes;
+
     @Mixin
     private final ProgressWaiter waiter = new ProgressWaiter();
 
@@ -71,47 +77,20 @@ final class BackupRestoreCommand extends ClientCommand {
                 job.restoreCluster(cluster, backup, fetchTimeMicros(client));
                 return "Restored backup %s: %s.".formatted(backup.id(), BackupJobRunner.describeContents(backup));
             }
-            KeyReplacer.Result result =
-                    job.restoreKeys(cluster, backup, pattern, selection.withStartTime(fetchTimeMicros(client)));
+            KeyReplacer.Result result = job.restoreKeys(
+                    cluster,
+                    backup,
+                    pattern,
+                    selection.withStartTime(fetchTimeMicros(client)),
+                    acceptsUnknownWriteTimes);
             if ((changedAfter != null || changedBefore != null) && result.undatedCount() > 0) {
                 System.err.printf(
                         Locale.ROOT,
                         "warning: %,d of the keys are deleted or expired and have held no report; such keys are restored whatever the times%n",
                         result.undatedCount());
             }
-            String summary = summarizeReplacements(backup, result);
-            checkNoUndecidedKeys(result, summary);
-            checkNoUnfinishedWrites(result, cluster.getDownNames(), summary);
-            return summary;
+            return summarizeReplacements(backup, result);
         });
-    }
-
-    /** Throws if the command has left keys that may have been written within its times. */
-    static void checkNoUndecidedKeys(KeyReplacer.Result result, String summary) {
-        if (result.undecidedCount() > 0) {
-            throw new CliException(String.format(
-                    Locale.ROOT,
-                    "%,d keys differ from the backup and are left unchanged, because their timestamps were in the future and the time of their "
-                            + "last write is unknown, so it may be a good one. To restore those with a bad value, select them with --match and omit --changed-after and --changed-before. "
-                            + "The first %d are:%n  %s%n%s",
-                    result.undecidedCount(),
-                    result.undecidedKeys().size(),
-                    String.join("\n  ", result.undecidedKeys()),
-                    summary));
-        }
-    }
-
-    /** Throws if the command has left keys of which one of {@code downNames} may hold the only copy of an interrupted job's write. */
-    static void checkNoUnfinishedWrites(KeyReplacer.Result result, List<String> downNames, String summary) {
-        if (result.unfinishedCount() > 0 && !downNames.isEmpty()) {
-            throw new CliException(String.format(
-                    Locale.ROOT,
-                    "%,d keys are left unchanged, but have an unfinished write of an import or restore, which a DOWN node may hold: %s. "
-                            + "Those values can appear when it returns, so repeat this command once it is ready and has been repaired, or once it is removed.%n%s",
-                    result.unfinishedCount(),
-                    String.join(", ", downNames),
-                    summary));
-        }
     }
 
     private String summarizeReplacements(Manifest backup, KeyReplacer.Result result) {
@@ -146,8 +125,9 @@ final class BackupRestoreCommand extends ClientCommand {
                 convertToMicros(changedBefore, Long.MAX_VALUE),
                 dryRun,
                 0);
-        if (pattern == null && !selection.equals(KeyReplacer.Selection.ALL)) {
-            throw new ConfigurationException("--dry-run, --changed-after and --changed-before need --match");
+        if (pattern == null && (acceptsUnknownWriteTimes || !selection.equals(KeyReplacer.Selection.ALL))) {
+            throw new ConfigurationException(
+                    "--dry-run, --changed-after, --changed-before and --accept-unknown-write-times need --match");
         }
         if (selection.minTimestampMicros() > selection.maxTimestampMicros()) {
             throw new ConfigurationException("--changed-after must not be later than --changed-before, got %s and %s"

@@ -24,7 +24,7 @@ import picocli.CommandLine.Parameters;
                 "Store the keys of a JSON Lines file, replacing existing values. A record with an event time does not replace a later value.")
 final class ImportCommand extends JsonLinesCommand {
     private static final int RELEASE_CHECK_TIMEOUT_MILLIS = 2000;
-    private static final Pattern OLD_RELEASE = Pattern.compile("tessaline_version:0\\.[0-5]\\.");
+    private static final Pattern OLD_RELEASE = Pattern.compile("tessaline_version:0\\.[0-6]\\.");
 
     @Parameters(paramLabel = "FILE", arity = "0..1", description = "Input file. Default: standard input.")
     private Path file = STANDARD_STREAM;
@@ -47,12 +47,12 @@ final class ImportCommand extends JsonLinesCommand {
         }
     }
 
-    /** An upgraded node refuses an import during the upgrade, but an older one would backdate its writes. */
+    /** An upgraded node refuses an import during the upgrade, but an older one would store hidden records. */
     private static void checkRelease(NodeClient client) {
         String info = new String((byte[]) Objects.requireNonNull(client.executeCommand("INFO", "server")), UTF_8);
         if (OLD_RELEASE.matcher(info).find()) {
             throw new CliException(
-                    "import needs release 0.6.0 or later on every node, and %s has an earlier one; finish the upgrade first"
+                    "import needs release 0.7.0 or later on every node, and %s has an earlier one; finish the upgrade first"
                             .formatted(client.getAddress()));
         }
     }

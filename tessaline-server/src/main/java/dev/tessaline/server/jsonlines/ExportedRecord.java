@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent") // The arrays are payloads that are never compared or modified.
 record ExportedRecord(byte[] key, byte[] value, long expiresAtMillis, long eventTimeMillis) {
     static final long ABSENT = -1;
-    static final int RESERVATION_INDEX = 2;
+    static final int TICKET_INDEX = 2;
 
     /** The year 1973 in milliseconds, and the year 5138 in seconds. */
     private static final long MIN_PLAUSIBLE_TIME_MILLIS = 100_000_000_000L;
@@ -35,16 +35,16 @@ record ExportedRecord(byte[] key, byte[] value, long expiresAtMillis, long event
         return new ExportedRecord(key, (byte[]) fields.get(0), (Long) fields.get(1), (Long) fields.get(2));
     }
 
-    /** Returns the command that reserves a version for this record. */
+    /** Returns the command that reads the key of this record. */
     List<byte[]> toCommand() {
         return NodeClient.createCommand("IMPORTRECORD", key, "", value, eventTimeMillis, expiresAtMillis);
     }
 
-    /** Returns {@code command} with the reservation in {@code reply}, or nothing if the command is done. */
-    static Optional<List<byte[]>> confirmReservation(List<byte[]> command, @Nullable Object reply) {
-        if (reply instanceof byte[] reservation) {
+    /** Returns {@code command} with the ticket in {@code reply}, or nothing if the command is done. */
+    static Optional<List<byte[]>> confirmTicket(List<byte[]> command, @Nullable Object reply) {
+        if (reply instanceof byte[] ticket) {
             List<byte[]> repetition = new ArrayList<>(command);
-            repetition.set(RESERVATION_INDEX, reservation);
+            repetition.set(TICKET_INDEX, ticket);
             return Optional.of(repetition);
         }
         return Optional.empty();

@@ -2,8 +2,6 @@ package dev.tessaline.server.jsonlines;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tessaline.core.replication.JobWriter;
-import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.server.client.RetryingPipeline;
 import java.io.IOException;
 import java.util.List;
@@ -12,9 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares the times of imported records with the cluster's time, so that this machine's clock does not matter. */
 final class ImportTimeFilter {
-    /** Leaves a margin for the difference between this estimate of the time and a node's. */
-    private static final long MIN_REPORT_AGE_MILLIS = JobWriter.MAX_BACKDATING.toMillis();
-
     private final long startMillis;
     private final long startNanos = System.nanoTime();
     private final long maxLeadMillis;
@@ -35,18 +30,6 @@ final class ImportTimeFilter {
                     parseNumber(time.get(0)) * 1000 + parseNumber(time.get(1)) / 1000,
                     parseNumber(setting.get(1)),
                     progress);
-        }
-    }
-
-    /**
-     * Waits until a value without an event time counts as written no earlier than the start of the import. A report of the last
-     * seconds waits too, so that no SET has to read its reservation. An event time in the future is not awaited.
-     */
-    void awaitEventTime(ExportedRecord record) throws InterruptedException {
-        long ageMillis = getTimeMillis()
-                - (record.eventTimeMillis() == ExportedRecord.ABSENT ? startMillis : record.eventTimeMillis());
-        if (-ClusterClock.TOLERANCE.toMillis() <= ageMillis && ageMillis < MIN_REPORT_AGE_MILLIS) {
-            Thread.sleep(MIN_REPORT_AGE_MILLIS - ageMillis);
         }
     }
 

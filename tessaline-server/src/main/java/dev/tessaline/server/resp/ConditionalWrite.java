@@ -52,7 +52,7 @@ final class ConditionalWrite<T> extends ServiceCall<T> {
         ConditionalWrite.<ImportedRecord.Outcome>submit(
                 request, (service, key, call) -> service.importRecord(key, record, call), outcome -> switch (outcome) {
                     case ImportedRecord.Finished(boolean stored) -> Reply.ofInteger(stored ? 1 : 0);
-                    case ImportedRecord.Reserved(byte[] reservation) -> Reply.ofBytes(reservation);
+                    case ImportedRecord.Unconfirmed(byte[] ticket) -> Reply.ofBytes(ticket);
                 });
     }
 

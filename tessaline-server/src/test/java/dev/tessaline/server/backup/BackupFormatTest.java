@@ -7,22 +7,29 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessaline.core.store.ChangeHistory;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.RecordExtension;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.store.WriteInfo;
+import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.server.backup.format.DamagedFileException;
 import dev.tessaline.server.backup.format.Manifest;
 import dev.tessaline.server.backup.format.Part;
 import dev.tessaline.server.backup.format.PartSummary;
 import dev.tessaline.server.backup.repository.Pruner;
+import dev.tessaline.server.backup.repository.Repository;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -175,11 +182,58 @@ class BackupFormatTest {
         List<PartSummary> parts =
                 createBackup(store, records, keys.getFirst().getToken()).parts();
         PartSummary first = parts.getFirst();
-        var oldSummary = new PartSummary(first.name(), first.tokens(), first.keyCount(), first.recordBytes(), null);
+        var oldSummary = new PartSummary(first.name(), first.tokens(), first.keyCount(), first.recordBytes(), null, 0);
         assertThat(Part.read(store, oldSummary).files()).hasSize(1);
         store.files.put(first.name(), store.files.get(parts.getLast().name()));
 
         assertThatThrownBy(() -> Part.read(store, oldSummary)).isInstanceOf(DamagedFileException.class);
+    }
+
+    @Test
+    void aBackupKeepsTheTimesOfAProposalButNoPromiseHistoryOrPlaceholder() throws IOException {
+        var ballot = new Version(9_000_500, WriteKind.PLAIN.createWriteId(2));
+        var info = new WriteInfo(Version.createFloor(7000), false, OptionalLong.of(5), 8000, OptionalLong.of(6000));
+        var history = new ChangeHistory(Version.NONE, Version.NONE, List.of(new ChangeHistory.Change(ballot, null, 0)));
+        var proposal = new VersionedValue(ballot, new byte[3], VersionedValue.NO_EXPIRY);
+        records.put(Key.of("proposal"), proposal.withExtension(new RecordExtension(ballot, info, history)));
+        records.put(Key.of("prepared"), createValue(1, 10).withExtension(RecordExtension.ofPromise(ballot)));
+        records.put(Key.of("absent"), VersionedValue.createPlaceholder(ballot));
+
+        Manifest backup = createBackup(store, records);
+
+        assertThat(backup.getKeyCount()).isEqualTo(2);
+        assertThat(readBackup(store, backup.id()))
+                .isEqualTo(Map.of(
+                        Key.of("proposal"), proposal.withExtension(new RecordExtension(Version.NONE, info, null)),
+                        Key.of("prepared"), createValue(1, 10)));
+    }
+
+    @Test
+    void aRecordIsReusedAfterItsPromiseHasRisen() throws IOException {
+        records.put(Key.of("key"), createValue(1, 10_000));
+        createBackup(store, records);
+        records.put(Key.of("key"), createValue(1, 10_000).withExtension(RecordExtension.ofPromise(new Version(5, 6))));
+
+        assertThat(createBackup(store, records).writtenBytes()).isLessThan(10_000);
+    }
+
+    @Test
+    void aClusterInAnUpgradeWritesFormat1AndReusesNoFileOfFormat2() throws IOException {
+        records.put(Key.of("key"), createValue(1, 10_000));
+        String laterFormatId = createBackup(store, records).id();
+
+        Manifest started = new Repository(store).startBackup("upgrading", Instant.EPOCH, false);
+        Manifest backup = TestBackups.completeBackup(store, started, 1, records);
+
+        assertThat(backup.writtenBytes()).isGreaterThan(10_000);
+        assertThat(store.files).hasSize(6).allSatisfy((name, contents) -> {
+            int expectedVersion = name.contains(laterFormatId) ? 2 : 1;
+            if (name.endsWith(".data")) {
+                assertThat(contents[0]).isEqualTo((byte) expectedVersion);
+            } else {
+                assertThat(contents).asString(UTF_8).startsWith("tessaline-backup " + expectedVersion);
+            }
+        });
     }
 
     @Test

@@ -7,6 +7,7 @@ import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.server.backup.format.BackupFormat;
 import dev.tessaline.server.backup.format.DataFileReader;
 import dev.tessaline.server.backup.format.Manifest;
 import dev.tessaline.server.backup.format.Part;
@@ -46,13 +47,30 @@ final class TestBackups {
     static Manifest completeBackup(
             ObjectStore store, Manifest started, NavigableMap<Key, VersionedValue> records, long... boundaries)
             throws IOException {
+        return completeBackup(store, started, BackupFormat.LATEST, records, boundaries);
+    }
+
+    static Manifest completeBackup(
+            ObjectStore store,
+            Manifest started,
+            int formatVersion,
+            NavigableMap<Key, VersionedValue> records,
+            long... boundaries)
+            throws IOException {
         List<PartWriter.Result> parts = new ArrayList<>();
         long firstToken = Long.MIN_VALUE;
         for (long lastToken : LongStream.concat(LongStream.of(boundaries).sorted(), LongStream.of(Long.MAX_VALUE))
                 .toArray()) {
             // As a full part does, this one ends before the range of its task.
             var taskRange = new TokenRange(firstToken, Long.MAX_VALUE);
-            var writer = new PartWriter(store, started.id(), "n1", taskRange, started.findParts(taskRange), FILE_BYTES);
+            var writer = new PartWriter(
+                    store,
+                    started.id(),
+                    "n1",
+                    taskRange,
+                    started.findParts(taskRange),
+                    () -> formatVersion,
+                    FILE_BYTES);
             for (Map.Entry<Key, VersionedValue> entry : records.entrySet()) {
                 var record = new KeyedValue(entry.getKey(), entry.getValue());
                 if (new TokenRange(firstToken, lastToken).contains(record.key().getToken())

@@ -21,7 +21,7 @@ import picocli.CommandLine;
 class ImportCommandTest {
     @Test
     @Timeout(30)
-    void aHostOfRelease050IsRefusedAlthoughItMissedTheFirstCheck(@TempDir Path directory) throws IOException {
+    void aHostOfRelease060IsRefusedAlthoughItMissedTheFirstCheck(@TempDir Path directory) throws IOException {
         Path file = Files.writeString(directory.resolve("keys.jsonl"), "{\"key\":\"a\",\"value\":\"b\"}\n");
         var command = new ImportCommand();
         new CommandLine(command)
@@ -32,7 +32,7 @@ class ImportCommandTest {
             if (firstRequest.getAndSet(false)) {
                 Thread.sleep(2200);
             }
-            return "tessaline_version:0.5.0";
+            return "tessaline_version:0.6.0";
         })) {
             var settings =
                     new TransferSettings(List.of(node.getAddress()), ClientSettings.DEFAULT, 1, new ClusterIdentity());

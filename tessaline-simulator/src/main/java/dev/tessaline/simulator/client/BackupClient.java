@@ -94,7 +94,7 @@ public final class BackupClient {
             for (KeyedValue record : page.items()) {
                 ReplicaMonitor.Request request = requests.remove(record.key());
                 if (request != null) {
-                    request.checkBackedUpValue(record.value());
+                    request.checkBackedUpValue(record.value().isPlaceholder() ? null : record.value());
                 }
             }
             if (page.complete()) {

@@ -4,7 +4,6 @@ import dev.tessaline.core.backup.BackupService;
 import dev.tessaline.core.backup.KeyReplacer;
 import dev.tessaline.core.backup.WritePermits;
 import dev.tessaline.core.replication.ImportedRecord;
-import dev.tessaline.core.replication.Versions;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.VersionedValue;
@@ -64,7 +63,7 @@ public final class SimulatedJob {
     }
 
     public void startTask(SimulatedNode node) {
-        if (record.value().version().isReport()) {
+        if (record.value().getEventTimeMillis().isPresent()) {
             connections.announceReportRestore(record.key());
         }
         if (kind == Kind.IMPORT) {
@@ -93,18 +92,16 @@ public final class SimulatedJob {
                         List.of(record), selection, permits, Callback.of(_ -> endJob(true), _ -> {})));
     }
 
-    private void importRecord(SimulatedNode node, byte[] reservation) {
+    private void importRecord(SimulatedNode node, byte[] ticket) {
         VersionedValue value = record.value();
         var arguments = new ImportedRecord(
-                Objects.requireNonNull(value.value()),
-                value.expiresAtMillis(),
-                Versions.getEventTimeMillis(value.version()),
-                reservation);
+                Objects.requireNonNull(value.value()), value.expiresAtMillis(), value.getEventTimeMillis(), ticket);
         connections.<ImportedRecord.Outcome>sendRequest(
                 node, new Call(0), (service, call) -> service.importRecord(record.key(), arguments, call), outcome -> {
                     switch (outcome) {
                         case ImportedRecord.Finished(boolean stored) -> endJob(stored);
-                        case ImportedRecord.Reserved(byte[] next) -> sendPermit(node, () -> importRecord(node, next));
+                        case ImportedRecord.Unconfirmed(byte[] next) ->
+                            sendPermit(node, () -> importRecord(node, next));
                     }
                 });
     }

@@ -2,6 +2,7 @@ package dev.tessaline.simulator.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.backup.BackupRecords;
 import dev.tessaline.core.backup.BackupService;
 import dev.tessaline.core.backup.KeyReplacer;
 import dev.tessaline.core.backup.LocalRestore;
@@ -16,25 +17,20 @@ import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.Coordinator;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
-import dev.tessaline.core.replication.ImportedRecord;
-import dev.tessaline.core.replication.Versions;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.replication.context.ReplicationSettings;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
-import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.simulator.client.WorkloadSettings;
-import dev.tessaline.simulator.cluster.MixedReleases;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.disk.SimulatedDisk;
 import dev.tessaline.simulator.environment.NetworkRule;
-import dev.tessaline.simulator.node.ClusterSettings;
 import dev.tessaline.simulator.node.SimulatedNode;
 import dev.tessaline.simulator.time.Scheduler;
 import java.time.Duration;
@@ -42,7 +38,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -51,6 +46,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RestoreTest {
     private static final long EVENT_TIME_MILLIS = 1_000_000;
@@ -441,21 +437,72 @@ class RestoreTest {
         assertThat(steps).containsExactly("begin", "abandon", "refused", "refused");
     }
 
+    /** The report's event time is after that of the backup's record, and long before its ballot. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReportAboveTheFloorOfALoadedProposalApplies(boolean sentDuringRestore) {
+        beginRestoreOfProposal();
+        if (sentDuringRestore) {
+            sendReport(EVENT_TIME_MILLIS + 5001);
+        }
+        driver.complete();
+        if (!sentDuringRestore) {
+            sendReport(EVENT_TIME_MILLIS + 5001);
+        }
+
+        assertThat(readKey(key).getEventTimeMillis()).hasValue(EVENT_TIME_MILLIS + 5001);
+    }
+
     @Test
-    void anImportIsRefusedDuringAnUpgrade() {
-        cluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
-        MixedReleases.initializeCluster(cluster, 3, TokenScheme.GROUPED).upgradeNode(cluster.getNode("a1"));
-        cluster.awaitSettled();
-        List<Exception> failures = new ArrayList<>();
-        var record = new ImportedRecord(new byte[1], VersionedValue.NO_EXPIRY, OptionalLong.empty(), new byte[0]);
+    void aLoadedProposalKeepsItsFloorEventTimeAndWriteTime() {
+        long jobMicros = beginRestoreOfProposal();
+        sendReport(EVENT_TIME_MILLIS + 4999);
+        driver.complete();
+        sendReport(EVENT_TIME_MILLIS + 5000);
 
-        cluster.getNode("a1")
-                .getNode()
-                .getCoordinator(0)
-                .importRecord(key, record, createCall("a1", Callback.of(_ -> {}, failures::add)));
-        cluster.runFor(Duration.ofSeconds(2));
+        assertThat(readKey(key).getEventTimeMillis()).hasValue(EVENT_TIME_MILLIS);
+        assertThat(replaceKey(
+                                PLAIN_VALUE,
+                                new KeyReplacer.Selection(jobMicros - 1_000_000, jobMicros + 1_000_000, true, 0))
+                        .replacedCount())
+                .isOne();
+    }
 
-        assertThat(failures).singleElement().asString().contains("finish the upgrade first");
+    @Test
+    void aRestoreOmitsHiddenRecords() {
+        beginRestore(1, 3);
+        var hidden = new KeyedValue(Key.of("\0tessaline-reservation{ab}" + "c".repeat(17)), value);
+        driver = new RestoreDriver(cluster, List.of(hidden));
+        driver.complete();
+
+        assertThat(cluster.<KeyReplacer.Result>runCommand(
+                        "replace",
+                        callback -> cluster.getNode("a1")
+                                .getNode()
+                                .getBackupService()
+                                .replaceKeys(
+                                        List.of(hidden),
+                                        KeyReplacer.Selection.ALL,
+                                        permit -> permit.onComplete(null),
+                                        callback)))
+                .isEqualTo(KeyReplacer.Result.EMPTY);
+        assertThat(cluster.getNodes().getAllNodes())
+                .extracting(node -> node.getStoredValue(hidden.key()))
+                .containsOnlyNulls();
+    }
+
+    /** The backup is of a cluster in which a job has replaced a report that is 5 s later. Returns the time of that job. */
+    private long beginRestoreOfProposal() {
+        cluster = SimulatedCluster.create(1, 3);
+        sendReport(EVENT_TIME_MILLIS + 5000);
+        long jobMicros = cluster.getSimulation().getTrueTimeMillis() * 1000;
+        replaceKey(value);
+        cluster.runFor(Duration.ofSeconds(1));
+        KeyedValue record = BackupRecords.toBackupRecord(
+                new KeyedValue(key, cluster.getNode("a1").getStoredValue(key)));
+        beginRestore(2, 3);
+        driver = new RestoreDriver(cluster, List.of(record));
+        return jobMicros;
     }
 
     @Test
@@ -469,9 +516,9 @@ class RestoreTest {
         cluster.getNode("c1").start();
         cluster.awaitSettled();
         sendReport(EVENT_TIME_MILLIS + 5000);
-        assertThat(Versions.getEventTimeMillis(readKey(key).version())).hasValue(EVENT_TIME_MILLIS);
+        assertThat(readKey(key).getEventTimeMillis()).hasValue(EVENT_TIME_MILLIS);
         sendReport(EVENT_TIME_MILLIS + 5001);
-        assertThat(Versions.getEventTimeMillis(readKey(key).version())).hasValue(EVENT_TIME_MILLIS + 5001);
+        assertThat(readKey(key).getEventTimeMillis()).hasValue(EVENT_TIME_MILLIS + 5001);
     }
 
     @Test
@@ -586,6 +633,10 @@ class RestoreTest {
     }
 
     private KeyReplacer.Result replaceKey(VersionedValue replacement) {
+        return replaceKey(replacement, KeyReplacer.Selection.ALL);
+    }
+
+    private KeyReplacer.Result replaceKey(VersionedValue replacement, KeyReplacer.Selection selection) {
         return cluster.runCommand(
                 "replace",
                 callback -> cluster.getNode("a1")
@@ -593,7 +644,7 @@ class RestoreTest {
                         .getBackupService()
                         .replaceKeys(
                                 List.of(new KeyedValue(key, replacement)),
-                                KeyReplacer.Selection.ALL,
+                                selection,
                                 permit -> permit.onComplete(null),
                                 callback));
     }

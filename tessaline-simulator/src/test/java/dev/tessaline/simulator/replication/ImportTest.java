@@ -10,21 +10,21 @@ import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.replication.StaticCluster.TestNode;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The order and the reservations of IMPORTRECORD. */
+/** The order and the tickets of IMPORTRECORD. */
 class ImportTest extends CoordinatorFixture {
-    private static final byte[] NO_RESERVATION = {};
+    private static final byte[] NO_TICKET = {};
 
     @Test
     void aPipelinedReadSeesTheImportedRecord() {
-        var outcome = startImport(first, "imported", reserveVersion(first, "imported"));
+        var outcome = startImport(first, "imported", readTicket(first, "imported"));
         var value = first.get(KEY);
 
         assertThat(cluster.awaitResult(outcome)).isEqualTo(new ImportedRecord.Finished(true));
@@ -32,11 +32,11 @@ class ImportTest extends CoordinatorFixture {
     }
 
     @Test
-    void theReplacedRecordIsOnAQuorumBeforeAVersionIsReserved() {
+    void theReplacedRecordIsOnAQuorumBeforeATicketIsIssued() {
         network.partition(List.of(third.host));
         first.plantRecord(KEY, START_MILLIS * 1000, "replaced");
 
-        reserveVersion(first, "imported");
+        readTicket(first, "imported");
 
         assertThat(second.getStoredRecord(KEY).value())
                 .asString(StandardCharsets.UTF_8)
@@ -48,21 +48,21 @@ class ImportTest extends CoordinatorFixture {
         List.of(first, second, third).forEach(node -> node.replicatedRound = 5_000_000);
         first.purgedRound = 5_000_000;
         NetworkRule partition = network.partition(List.of(third.host));
-        byte[] endedReservation = reserveVersion(first, "ended");
+        byte[] endedTicket = readTicket(first, "ended");
         partition.remove();
         partition = network.partition(List.of(first.host));
 
-        ImportedRecord.Outcome outcome = new ImportedRecord.Reserved(NO_RESERVATION);
-        while (outcome instanceof ImportedRecord.Reserved(byte[] reservation)) {
-            outcome = cluster.awaitResult(startImport(third, "later", reservation));
+        ImportedRecord.Outcome outcome = new ImportedRecord.Unconfirmed(NO_TICKET);
+        while (outcome instanceof ImportedRecord.Unconfirmed(byte[] ticket)) {
+            outcome = cluster.awaitResult(startImport(third, "later", ticket));
         }
         partition.remove();
-        cluster.awaitResult(startImport(first, "ended", endedReservation));
+        cluster.awaitResult(startImport(first, "ended", endedTicket));
 
         assertThat(cluster.awaitResult(first.get(KEY))).isEqualTo("later");
     }
 
-    /** A restored report takes the most round trips, and a store that a purge has outdated needs another reservation. */
+    /** A restored report takes the most round trips, and a store that a purge has outdated needs another ticket. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aReportIsImportedWithAOneWayDelayOf150Millis(boolean outdatedByPurge) {
@@ -75,7 +75,6 @@ class ImportTest extends CoordinatorFixture {
     }
 
     @Test
-    @ExpectedToFail("the round trips of the reservation on such a key share one timeout")
     void aReportIsImportedWithAOneWayDelayOf150MillisAfterAFutureReport() {
         cluster.awaitResult(first.setNewer(KEY, START_MILLIS + 240_000, "deleted"));
         cluster.awaitResult(first.delete(KEY));
@@ -87,13 +86,13 @@ class ImportTest extends CoordinatorFixture {
         Duration delay = Duration.ofMillis(150);
         network.setConditions(NetworkConditions.RELIABLE.withDelay(delay, delay));
 
-        ImportedRecord.Outcome outcome = new ImportedRecord.Reserved(NO_RESERVATION);
-        while (outcome instanceof ImportedRecord.Reserved(byte[] reservation)) {
+        ImportedRecord.Outcome outcome = new ImportedRecord.Unconfirmed(NO_TICKET);
+        while (outcome instanceof ImportedRecord.Unconfirmed(byte[] ticket)) {
             var record = new ImportedRecord(
                     "imported".getBytes(StandardCharsets.UTF_8),
                     VersionedValue.NO_EXPIRY,
                     OptionalLong.of(START_MILLIS - 60_000),
-                    reservation);
+                    ticket);
             outcome =
                     cluster.awaitResult(first.startRequest(call -> first.coordinator.importRecord(KEY, record, call)));
             if (outdatedByPurge) {
@@ -109,11 +108,20 @@ class ImportTest extends CoordinatorFixture {
     }
 
     @Test
-    void aReservationForAnotherValueIsRefused() {
-        var outcome = startImport(first, "other", reserveVersion(first, "imported"));
+    void aTicketForAnotherValueIsRefused() {
+        var outcome = startImport(first, "other", readTicket(first, "imported"));
 
         assertThat(cluster.awaitFailure(outcome)).isEqualTo(RequestException.Kind.ERR);
         assertThat(cluster.awaitResult(first.get(KEY))).isNull();
+    }
+
+    @Test
+    void aTruncatedTicketIsRefused() {
+        byte[] ticket = readTicket(first, "imported");
+
+        var outcome = startImport(first, "imported", Arrays.copyOf(ticket, ticket.length - 1));
+
+        assertThat(cluster.awaitFailure(outcome)).isEqualTo(RequestException.Kind.ERR);
     }
 
     @Test
@@ -122,7 +130,7 @@ class ImportTest extends CoordinatorFixture {
                 new byte[1],
                 VersionedValue.NO_EXPIRY,
                 OptionalLong.of(START_MILLIS + Duration.ofHours(1).toMillis()),
-                NO_RESERVATION);
+                NO_TICKET);
         var outcome =
                 first.<ImportedRecord.Outcome>startRequest(call -> first.coordinator.importRecord(KEY, record, call));
 
@@ -130,13 +138,13 @@ class ImportTest extends CoordinatorFixture {
         assertThat(cluster.awaitResult(first.get(KEY))).isNull();
     }
 
-    private byte[] reserveVersion(TestNode node, String value) {
-        return ((ImportedRecord.Reserved) cluster.awaitResult(startImport(node, value, NO_RESERVATION))).reservation();
+    private byte[] readTicket(TestNode node, String value) {
+        return ((ImportedRecord.Unconfirmed) cluster.awaitResult(startImport(node, value, NO_TICKET))).ticket();
     }
 
-    private CompletableFuture<ImportedRecord.Outcome> startImport(TestNode node, String value, byte[] reservation) {
+    private CompletableFuture<ImportedRecord.Outcome> startImport(TestNode node, String value, byte[] ticket) {
         var record = new ImportedRecord(
-                value.getBytes(StandardCharsets.UTF_8), VersionedValue.NO_EXPIRY, OptionalLong.empty(), reservation);
+                value.getBytes(StandardCharsets.UTF_8), VersionedValue.NO_EXPIRY, OptionalLong.empty(), ticket);
         return node.startRequest(call -> node.coordinator.importRecord(KEY, record, call));
     }
 }

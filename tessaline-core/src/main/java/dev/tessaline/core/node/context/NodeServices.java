@@ -132,7 +132,7 @@ public final class NodeServices {
         List<KeyReplacer> replacers = IntStream.range(0, dataLoops.size())
                 .mapToObj(index -> new KeyReplacer(
                         dataLoops.get(index).environment(),
-                        coordinators.get(index).getJobWriter(),
+                        coordinators.get(index),
                         settings.replication().requestTimeout()))
                 .toList();
         backup = new BackupService(repair, context.localProcess(), barrier, context.metadata(), replacers);

@@ -10,7 +10,7 @@ import java.io.IOException;
  *
  * <pre>
  * file:        formatVersion:1 record* indexEntry*
- * record:      token:8 keyLength:varint key timestamp:8 writeId:8 valueLength+1:varint [value expiry:varint]
+ * record:      token:8 keyLength:varint key timestamp:8 writeId:8 [extensionCode:varint extension] valueLength+1:varint [value expiry:varint]
  * indexEntry:  token:8 fingerprint:8 recordSize:varint
  * </pre>
  *

@@ -21,7 +21,8 @@ public final class DataFileReader {
         file = use.file();
         unusedRecords = use.decodeUnusedRecords();
         reader = new WireReader(file.readContents(store), 0, file.indexOffset());
-        reader.readFormatVersion(file.name(), Documents.FORMAT_VERSION);
+        // The checksum ties the file to its part, whose format is known.
+        var _ = reader.readVarInt(BackupFormat.LATEST);
     }
 
     public boolean hasMoreRecords() {

@@ -8,12 +8,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** Writes ascending records to a sequence of {@link DataFile}s, holding one in memory. Confined to one thread. */
 final class DataFileWriter {
     private final ObjectStore store;
     private final Supplier<String> nameSource;
+    private final IntSupplier formatVersion;
     private final int targetFileBytes;
     private final WireWriter index = new WireWriter();
     private final List<Part.FileUse> files = new ArrayList<>();
@@ -22,11 +24,12 @@ final class DataFileWriter {
     private long firstToken;
     private long lastToken;
 
-    DataFileWriter(ObjectStore store, Supplier<String> nameSource, int targetFileBytes) {
+    DataFileWriter(ObjectStore store, Supplier<String> nameSource, IntSupplier formatVersion, int targetFileBytes) {
         this.store = store;
         this.nameSource = nameSource;
         this.targetFileBytes = targetFileBytes;
-        contents.writeByte(Documents.FORMAT_VERSION);
+        this.formatVersion = formatVersion;
+        contents.writeByte(0);
     }
 
     /** Returns the encoded size of {@code record}. */
@@ -56,6 +59,8 @@ final class DataFileWriter {
         if (recordCount == 0) {
             return;
         }
+        // The feature level may have risen since the first record.
+        contents.getBuffer()[0] = (byte) formatVersion.getAsInt();
         int indexOffset = contents.size();
         contents.writeRaw(index.getBuffer(), 0, index.size());
         var file = new DataFile(

@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Stores manifests and parts: the line {@code tessaline-backup FORMAT CHECKSUM}, then the JSON that has that XXH3. */
 final class Documents {
-    static final int FORMAT_VERSION = 1;
-
     private static final Pattern HEADER = Pattern.compile("tessaline-backup ([0-9]{1,9}) ([0-9a-f]{16})\n");
 
     private Documents() {}
@@ -40,10 +38,11 @@ final class Documents {
         }
     }
 
-    static WrittenFile writeDocument(ObjectStore store, String name, Object document) throws IOException {
+    static WrittenFile writeDocument(ObjectStore store, String name, int formatVersion, Object document)
+            throws IOException {
         String json = Json.encodeDocument(document) + "\n";
         byte[] contents = "tessaline-backup %d %s\n%s"
-                .formatted(FORMAT_VERSION, formatChecksum(json), json)
+                .formatted(formatVersion, formatChecksum(json), json)
                 .getBytes(UTF_8);
         store.writeFile(name, contents, contents.length);
         return new WrittenFile(contents.length, formatChecksum(json));
@@ -58,11 +57,12 @@ final class Documents {
         if (!header.lookingAt()) {
             throw new DamagedFileException(name, "has no valid header");
         }
-        if (Integer.parseInt(header.group(1)) != FORMAT_VERSION) {
+        int formatVersion = Integer.parseInt(header.group(1));
+        if (formatVersion < BackupFormat.FIRST || formatVersion > BackupFormat.LATEST) {
             throw new DamagedFileException(
                     name,
-                    "has backup format %s, but this release reads only format %d"
-                            .formatted(header.group(1), FORMAT_VERSION));
+                    "has backup format %d, but this release reads only formats %d to %d"
+                            .formatted(formatVersion, BackupFormat.FIRST, BackupFormat.LATEST));
         }
         String json = text.substring(header.end());
         if (!formatChecksum(json).equals(header.group(2))

@@ -37,7 +37,11 @@ public record Manifest(String id, String clusterId, String startTime, long writt
     }
 
     public void write(ObjectStore store, FileNames.Stage stage) throws IOException {
-        Documents.writeDocument(store, stage.getFileName(id), this);
+        Documents.writeDocument(store, stage.getFileName(id), getFormatVersion(), this);
+    }
+
+    public int getFormatVersion() {
+        return parts.stream().mapToInt(PartSummary::formatVersion).max().orElse(BackupFormat.FIRST);
     }
 
     public long getKeyCount() {

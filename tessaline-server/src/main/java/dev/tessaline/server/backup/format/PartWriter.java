@@ -1,5 +1,6 @@
 package dev.tessaline.server.backup.format;
 
+import dev.tessaline.core.backup.BackupRecords;
 import dev.tessaline.core.repair.protocol.Fingerprints;
 import dev.tessaline.core.replication.ReservationKeys;
 import dev.tessaline.core.ring.TokenRange;
@@ -10,12 +11,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 
 /** Writes one {@link Part}: it reuses the records that the previous backup has, and stores the others. Confined to one thread. */
 public final class PartWriter {
     private final ObjectStore store;
     private final String name;
     private final long firstToken;
+    private final IntSupplier formatVersion;
     private final ReusedFiles reusedFiles;
     private final DataFileWriter newFiles;
     private long keyCount;
@@ -24,20 +27,29 @@ public final class PartWriter {
     /** A finished part, and the size of its new files. */
     public record Result(PartSummary summary, long writtenBytes) {}
 
+    /** {@code formatVersion} supplies the {@link BackupFormat} that the node writes at present, which never falls. */
     public PartWriter(
             ObjectStore store,
             String backupId,
             String nodeName,
             TokenRange range,
             List<PartSummary> previousParts,
+            IntSupplier formatVersion,
             int targetFileBytes)
             throws IOException {
         this.store = store;
         this.name = FileNames.createNodeFileName(backupId, nodeName, ".part");
         this.firstToken = range.first();
-        this.reusedFiles = new ReusedFiles(store, range, previousParts);
+        this.formatVersion = formatVersion;
+        // The previous backup may be of another cluster, with a higher feature level.
+        this.reusedFiles = new ReusedFiles(
+                store,
+                range,
+                previousParts.stream()
+                        .filter(part -> part.formatVersion() <= formatVersion.getAsInt())
+                        .toList());
         this.newFiles = new DataFileWriter(
-                store, () -> FileNames.createNodeFileName(backupId, nodeName, ".data"), targetFileBytes);
+                store, () -> FileNames.createNodeFileName(backupId, nodeName, ".data"), formatVersion, targetFileBytes);
     }
 
     /**
@@ -46,7 +58,7 @@ public final class PartWriter {
      */
     public static long computeFingerprint(KeyedValue record) {
         RecordHeader header = record.getHeader();
-        long fingerprint = Fingerprints.hashHeader(header);
+        long fingerprint = computeFingerprint(header);
         return header.isRestoredValue()
                 ? RecordHeader.HASHER.hashLongLongLongToLong(
                         fingerprint,
@@ -54,6 +66,15 @@ public final class PartWriter {
                         RecordHeader.HASHER.hashBytesToLong(
                                 Objects.requireNonNull(record.value().value())))
                 : fingerprint;
+    }
+
+    /** Returns the fingerprint of a record that is no restored report. A promise changes no part of it that a backup holds. */
+    public static long computeFingerprint(RecordHeader header) {
+        return Fingerprints.hashHeader(
+                header.extension().isNone()
+                        ? header
+                        : new RecordHeader(
+                                header.key(), header.version(), header.tombstone(), header.expiresAtMillis()));
     }
 
     /**
@@ -76,7 +97,7 @@ public final class PartWriter {
     public void addRecord(KeyedValue record) throws IOException {
         RecordHeader header = record.getHeader();
         if (!isOmitted(header)) {
-            countRecord(header, newFiles.addRecord(record));
+            countRecord(header, newFiles.addRecord(BackupRecords.toBackupRecord(record)));
         }
     }
 
@@ -93,12 +114,14 @@ public final class PartWriter {
             files.add(use);
             writtenBytes += use.file().sizeBytes();
         }
-        Documents.WrittenFile file = Documents.writeDocument(store, name, new Part(files));
+        int version = formatVersion.getAsInt();
+        Documents.WrittenFile file = Documents.writeDocument(store, name, version, new Part(files));
         return new Result(
-                new PartSummary(name, tokens, keyCount, recordBytes, file.checksum()), writtenBytes + file.sizeBytes());
+                new PartSummary(name, tokens, keyCount, recordBytes, file.checksum(), version),
+                writtenBytes + file.sizeBytes());
     }
 
-    /** A tombstone that is about to be purged means the same as no record. */
+    /** A placeholder, or a tombstone that is about to be purged, means the same as no record. */
     private static boolean isOmitted(RecordHeader header) {
         return header.tombstone() && !header.isPermanentTombstone();
     }

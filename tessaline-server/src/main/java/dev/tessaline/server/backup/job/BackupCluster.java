@@ -39,14 +39,6 @@ public final class BackupCluster {
         return memberList.clusterId();
     }
 
-    /** Returns the names of the members that were DOWN when the members were last listed. */
-    public List<String> getDownNames() {
-        return memberList.members().stream()
-                .filter(member -> !member.up())
-                .map(MemberList.Row::name)
-                .toList();
-    }
-
     NodeClient connect(MemberList.Row member) {
         return connector.apply(NodeAddress.parse(member.address()));
     }

@@ -1,10 +1,9 @@
 package dev.tessaline.server.backup.job;
 
 import dev.tessaline.core.backup.KeyReplacer;
-import dev.tessaline.core.repair.protocol.RestoreStart;
-import dev.tessaline.core.replication.JobWriter;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.server.backup.format.BackupFormat;
 import dev.tessaline.server.backup.format.Manifest;
 import dev.tessaline.server.backup.format.PartVerifier;
 import dev.tessaline.server.backup.repository.MissingFilesException;
@@ -23,7 +22,6 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -156,6 +154,9 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
             throws IOException, InterruptedException {
         var control = new RestoreControl(cluster);
         Collection<ReplicaSummary> summaries = fetchAllSummaries(cluster, control::inspectMember);
+        if (backup.getFormatVersion() >= BackupFormat.WITH_EXTENSIONS) {
+            checkLevel5(summaries, "backup " + backup.id());
+        }
         long initialPurgedRound = checkRestorable(summaries, backup);
         control.selectRestoreRun(findRestoringIds(summaries).stream().allMatch(backup.id()::equals));
         long endedNumber = getEndedRestoreNumber(summaries);
@@ -163,32 +164,18 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
                 BackupRequest.Kind.BEGIN_RESTORE, backup.id(), initialPurgedRound, endedNumber + 1, startMicros);
         // Reports may arrive from here on. Until the backup is verified, the members allow no load, so another can
         // replace it.
-        boolean prepares =
-                summaries.stream().allMatch(summary -> summary.fencingWrites() && summary.restoreRunId() != null);
         var prepareRequest = new BackupRequest(
                 BackupRequest.Kind.PREPARE_RESTORE, backup.id(), initialPurgedRound, endedNumber + 1, startMicros);
-        sendToAllMembers(cluster, control, prepares ? prepareRequest : beginRequest);
+        sendToAllMembers(cluster, control, prepareRequest);
         try {
             verifyOnNodes(cluster, backup);
         } catch (JobException failure) {
-            if (prepares) {
-                // Without the marker, a report would make the cluster refuse another backup as not empty.
-                throw new JobException(
-                        "%s%nA cluster with an unfinished restore refuses reads, SET and DEL until a restore completes, or until `tessaline backup abandon-restore`."
-                                .formatted(failure.getMessage()));
-            }
-            var cancellation = new RestoreControl(cluster);
-            if (findRestoringIds(summaries).isEmpty()
-                    && fetchAllSummaries(cluster, cancellation::inspectMember).stream()
-                            .allMatch(control::isControllingEmptyNode)) {
-                // The cluster is as it was, so it may take another backup.
-                finishRestore(cluster, cancellation, backup.id());
-            }
-            throw failure;
+            // Without the marker, a report would make the cluster refuse another backup as not empty.
+            throw new JobException(
+                    "%s%nA cluster with an unfinished restore refuses reads, SET and DEL until a restore completes, or until `tessaline backup abandon-restore`."
+                            .formatted(failure.getMessage()));
         }
-        if (prepares) {
-            beginOnAllMembers(cluster, control, beginRequest);
-        }
+        beginOnAllMembers(cluster, control, beginRequest);
         var phase = new LoadPhase(control, new TaskTemplate(Task.Kind.LOAD, location, backup), beginRequest);
         new PhaseRunner(cluster, phase, progress).runUntilDone("restoring");
         finishRestore(cluster, control, backup.id());
@@ -222,14 +209,7 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
     public static List<String> abandonRestores(BackupCluster cluster, Consumer<String> waitListener)
             throws IOException, InterruptedException {
         var control = new RestoreControl(cluster);
-        Collection<ReplicaSummary> summaries = fetchAllSummaries(cluster, control::inspectMember);
-        if (summaries.stream().anyMatch(summary -> summary.restoreRunId() == null)) {
-            if (findRestoringIds(summaries).isEmpty()) {
-                return List.of();
-            }
-            throw new JobException(
-                    "abandon-restore needs release 0.6.0 or later on every node; finish the upgrade first");
-        }
+        fetchAllSummaries(cluster, control::inspectMember);
         // This also ends a restore that has inspected the members, and has yet to begin.
         List<String> backupIds =
                 findRestoringIds(sendToAllMembers(cluster, control, new BackupRequest(BackupRequest.Kind.STOP_LOADS)));
@@ -246,11 +226,25 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
         return backupIds;
     }
 
-    /** Gives the keys of {@code backup} that match {@code pattern} the state that they have there. */
+    /**
+     * Gives the keys of {@code backup} that match {@code pattern} the state that they have there.
+     *
+     * @param acceptsUnknownWriteTimes whether the times of {@code selection} may precede those that the records are sure to hold
+     */
     public KeyReplacer.Result restoreKeys(
-            BackupCluster cluster, Manifest backup, String pattern, KeyReplacer.Selection selection)
+            BackupCluster cluster,
+            Manifest backup,
+            String pattern,
+            KeyReplacer.Selection selection,
+            boolean acceptsUnknownWriteTimes)
             throws InterruptedException {
-        checkNoEnclosedRestore(cluster, backup, selection);
+        List<ReplicaSummary> summaries = awaitAnySummary(cluster);
+        checkLevel5(summaries, "--match");
+        var timeChecks = new SelectionTimeChecks(selection, summaries);
+        timeChecks.checkNoEnclosedRestore(backup, cluster.getClusterId());
+        if (!acceptsUnknownWriteTimes) {
+            timeChecks.checkWriteTimesKnown();
+        }
         if (selection.dryRun() || selection.maxTimestampMicros() == Long.MAX_VALUE) {
             return replaceKeys(cluster, backup, pattern, selection);
         }
@@ -259,41 +253,16 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
         }
     }
 
-    /** Refuses times that are meant to undo a restore of the whole cluster, whose records have the earlier times of its backup. */
-    private static void checkNoEnclosedRestore(BackupCluster cluster, Manifest backup, KeyReplacer.Selection selection)
-            throws InterruptedException {
-        if (selection.minTimestampMicros() == Long.MIN_VALUE) {
-            return;
-        }
-        RestoreStart restore = awaitAnySummary(cluster).stream()
-                .flatMap(summary -> Stream.ofNullable(summary.lastRestoreStart()))
-                .max(Comparator.comparingLong(RestoreStart::timeMicros))
-                .orElse(null);
-        if (restore == null
-                || !selection.isWithinBounds(restore.timeMicros())
-                || restore.backupId().equals(backup.id())) {
-            return;
-        }
-        Instant restoreTime = Instant.EPOCH.plus(restore.timeMicros(), ChronoUnit.MICROS);
-        // A later backup of this cluster holds the restored records, so it cannot undo them.
-        if (!backup.clusterId().equals(cluster.getClusterId())
-                || Instant.parse(backup.startTime()).isBefore(restoreTime.truncatedTo(ChronoUnit.SECONDS))) {
-            throw new JobException(
-                    ("the times enclose the restore of backup %s into the whole cluster at %s, whose keys keep the times of that backup and would not be selected; "
-                                    + "nothing was changed. To undo that restore, omit --changed-after. To undo only later writes, give a later --changed-after")
-                            .formatted(restore.backupId(), restoreTime));
+    private static void checkLevel5(Collection<ReplicaSummary> summaries, String subject) {
+        if (summaries.stream().noneMatch(ReplicaSummary::level5Active)) {
+            throw new JobException(subject + " needs release 0.7.0 or later on every node; finish the upgrade first");
         }
     }
 
     private KeyReplacer.Result replaceKeys(
             BackupCluster cluster, Manifest backup, String pattern, KeyReplacer.Selection selection)
             throws InterruptedException {
-        long startNanos = System.nanoTime();
         verifyOnNodes(cluster, backup);
-        if (!selection.dryRun()) {
-            // A value counts as written this much earlier, which must not be before the command began.
-            Thread.sleep(JobWriter.MAX_BACKDATING.minusNanos(System.nanoTime() - startNanos));
-        }
         var phase = new SingleCopyPhase(
                 cluster, new TaskTemplate(Task.Kind.REPLACE, location, backup, pattern, selection), backup::getPartEnd);
         new PhaseRunner(cluster, phase, progress).runUntilDone(selection.dryRun() ? "comparing" : "restoring");
@@ -331,7 +300,7 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
         Map<Integer, RangeSet> mergedByRack = new ConcurrentHashMap<>();
         fetchAllSummaries(cluster, member -> {
             ReplicaSummary summary = control.sendRequest(member, new BackupRequest(BackupRequest.Kind.MERGE_LOADS));
-            RangeSet mergedRanges = RangeSet.of(Objects.requireNonNull(summary.mergedRanges()));
+            RangeSet mergedRanges = RangeSet.of(summary.mergedRanges());
             mergedByRack.merge(member.rack(), mergedRanges, RangeSet::union);
             if (!mergedRanges.containsAll(RangeSet.of(summary.votingRanges()))) {
                 mergingNames.add(member.name());

@@ -32,7 +32,7 @@ final class RestoreControl {
     /** The first request to {@code member}. */
     ReplicaSummary inspectMember(MemberList.Row member) throws IOException {
         ReplicaSummary summary = cluster.fetchSummary(member, new BackupRequest(BackupRequest.Kind.INSPECT));
-        previousIds.put(member.name(), getRunId(summary));
+        previousIds.put(member.name(), summary.restoreRunId());
         return summary;
     }
 
@@ -64,7 +64,7 @@ final class RestoreControl {
 
     /**
      * Repeats {@code beginRequest}, unless the restore is complete, or throws a {@link JobException} if another run has ended it. A member that has joined or lost
-     * its disk since the start, or that runs release 0.5.0, cannot tell, so the others are asked.
+     * its disk since the start cannot tell, so the others are asked.
      */
     ReplicaSummary resumeRestore(MemberList.Row member, BackupRequest beginRequest) throws IOException {
         var inspection = new BackupRequest(BackupRequest.Kind.INSPECT);
@@ -80,25 +80,15 @@ final class RestoreControl {
         return finished ? summary : cluster.fetchSummary(member, beginRequest.withRun(RestoreRun.NONE, runId));
     }
 
-    /** Returns whether the node of {@code summary} holds no record, and no other run has taken control of it. */
-    boolean isControllingEmptyNode(ReplicaSummary summary) {
-        return summary.empty() && (getRunId(summary) == runId || getRunId(summary) == RestoreRun.NONE);
-    }
-
     private boolean isRestoring(ReplicaSummary summary, BackupRequest beginRequest) {
-        return Objects.equals(summary.restoringId(), beginRequest.backupId())
-                && (summary.restoreRunId() == null || getRunId(summary) == runId);
+        return Objects.equals(summary.restoringId(), beginRequest.backupId()) && summary.restoreRunId() == runId;
     }
 
     private void checkRun(ReplicaSummary summary) {
-        if (getRunId(summary) == RestoreRun.getFinishedId(runId)) {
+        if (summary.restoreRunId() == RestoreRun.getFinishedId(runId)) {
             finished = true;
-        } else if (getRunId(summary) != runId && getRunId(summary) != RestoreRun.NONE) {
+        } else if (summary.restoreRunId() != runId && summary.restoreRunId() != RestoreRun.NONE) {
             throw new JobException("a later restore or abandon-restore has ended this restore");
         }
-    }
-
-    private static long getRunId(ReplicaSummary summary) {
-        return Objects.requireNonNullElse(summary.restoreRunId(), RestoreRun.NONE);
     }
 }

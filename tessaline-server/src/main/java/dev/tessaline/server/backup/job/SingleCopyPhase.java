@@ -53,9 +53,6 @@ final class SingleCopyPhase implements Phase {
                     "%s has an unfinished restore of backup %s, so a new backup would lack keys; repeat or abandon that restore first"
                             .formatted(member.name(), summary.restoringId()));
         }
-        if (template.kind() == Task.Kind.REPLACE && (!summary.fencingWrites() || summary.restoreRunId() == null)) {
-            throw new JobException("--match needs release 0.6.0 or later on every node; finish the upgrade first");
-        }
         RangeSet ranges = template.kind() == Task.Kind.VERIFY ? RangeSet.ALL : RangeSet.of(summary.votingRanges());
         // More scans than cores only raise the latency of clients; see "Profile" in journal/backup.md.
         int slotCount = template.kind() == Task.Kind.CREATE

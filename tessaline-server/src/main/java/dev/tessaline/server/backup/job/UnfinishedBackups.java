@@ -28,8 +28,7 @@ record UnfinishedBackups(ObjectStore store, BackupCluster cluster, JobProgress p
         for (String id : ids) {
             if (!summaries.isEmpty()
                     && summaries.stream()
-                            .allMatch(summary -> summary.runningBackupIds() != null
-                                    && !summary.runningBackupIds().contains(id))) {
+                            .allMatch(summary -> !summary.runningBackupIds().contains(id))) {
                 progress.reportWarning("discarding backup %s, which was interrupted".formatted(id));
                 discardBackup(id);
                 discardedIds.add(id);

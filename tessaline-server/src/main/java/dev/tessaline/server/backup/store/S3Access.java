@@ -19,7 +19,6 @@ public record S3Access(
         String secretAccessKey,
         @Nullable String sessionToken) {
     public S3Access {
-        // The command of release 0.4.0 omits an endpoint that only a profile names.
         Objects.requireNonNull(endpoint, "endpoint");
     }
 

@@ -11,10 +11,12 @@ import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.server.admin.Json;
+import dev.tessaline.server.backup.format.BackupFormat;
 import dev.tessaline.server.backup.format.FileNames;
 import java.io.Closeable;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -39,7 +41,8 @@ public final class BackupEndpoint implements Closeable {
         this.restore = node.getBackupService().getRestore();
         this.abandonment = node.getBackupService().getAbandonment();
         this.restoreRun = node.getBackupService().getRestoreRun();
-        this.tasks = new TaskRunner(settings, node.getBackupService(), controlLoop);
+        this.tasks = new TaskRunner(
+                settings, node.getBackupService(), () -> BackupFormat.getActiveVersion(localProcess), controlLoop);
     }
 
     /** Starts the request in {@code json} without blocking. Throws IllegalArgumentException if the node refuses it. */
@@ -93,7 +96,7 @@ public final class BackupEndpoint implements Closeable {
             case RECORD_BACKUP ->
                 summarizeAfter(completion ->
                         node.getBackupService().getLastBackupTime().recordBackup(request.startSeconds(), completion));
-            case RUN_TASK -> pollTask(requireField(request.task(), "task"), request.answeredChallenge());
+            case RUN_TASK -> pollTask(requireField(request.task(), "task"), request);
         };
     }
 
@@ -104,7 +107,7 @@ public final class BackupEndpoint implements Closeable {
 
     private CompletableFuture<ReplicaSummary> runRestoreStep(BackupRequest request, Consumer<Completion> step) {
         if (request.runId() == RestoreRun.NONE) {
-            throw new IllegalArgumentException("a restore without --match needs the command of release 0.6.0 or later");
+            throw new IllegalArgumentException("the request has no valid field 'run_id'");
         }
         return summarizeAfter(completion -> {
             Runnable action = () -> step.accept(completion);
@@ -116,21 +119,23 @@ public final class BackupEndpoint implements Closeable {
         });
     }
 
-    private CompletableFuture<TaskStatus> pollTask(Task task, @Nullable Long answeredChallenge) {
-        return findRefusal(task, answeredChallenge)
+    private CompletableFuture<TaskStatus> pollTask(Task task, BackupRequest request) {
+        return findRefusal(task, request.maxFormatVersion(), BackupFormat.getActiveVersion(localProcess))
                 .map(message -> CompletableFuture.completedFuture(TaskRunner.createFailure(message, true)))
-                .orElseGet(() -> tasks.pollTask(
-                        task, Objects.requireNonNullElse(answeredChallenge, PermitExchange.NO_CHALLENGE)));
+                .orElseGet(() -> tasks.pollTask(task, request.answeredChallenge()));
     }
 
-    /** The command of release 0.4.0 grants no permits, and that of 0.5.0 sends no start time and suspends no purges. */
-    static Optional<String> findRefusal(Task task, @Nullable Long answeredChallenge) {
-        if (task.kind() == Task.Kind.REPLACE
-                && (task.selection() == null || task.selection().startMicros() == 0)) {
-            return Optional.of("restore --match needs the command of release 0.6.0 or later");
+    /** The command of release 0.6.0 would list parts of format 2 in a manifest of format 1, and accepts any times for --match. */
+    static Optional<String> findRefusal(Task task, int commandFormatVersion, int activeFormatVersion) {
+        if (task.parts().stream().anyMatch(part -> part.formatVersion() > activeFormatVersion)
+                && task.kind() == Task.Kind.LOAD) {
+            return Optional.of("this backup needs release 0.7.0 or later on every node; finish the upgrade first");
         }
-        return (task.kind() == Task.Kind.REPLACE || task.kind() == Task.Kind.LOAD) && answeredChallenge == null
-                ? Optional.of("a restore needs the command of release 0.5.0 or later")
+        boolean needsExtensions = task.kind() == Task.Kind.REPLACE
+                || (task.kind() == Task.Kind.CREATE && activeFormatVersion >= BackupFormat.WITH_EXTENSIONS);
+        return needsExtensions && commandFormatVersion < BackupFormat.WITH_EXTENSIONS
+                ? Optional.of(
+                        "this node needs the command of release 0.7.0 or later for backup create and restore --match")
                 : Optional.empty();
     }
 
@@ -165,9 +170,10 @@ public final class BackupEndpoint implements Closeable {
     }
 
     private ReplicaSummary createSummary(boolean empty) {
+        OptionalLong writeTimesStartMicros = node.getBackupService().getWriteTimesStartMicros();
         return new ReplicaSummary(
                 "%016x".formatted(localProcess.getClusterId()),
-                localProcess.isActive(FeatureLevel.LEVEL_4),
+                localProcess.isActive(FeatureLevel.LEVEL_5),
                 settings.slotCount(),
                 Runtime.getRuntime().availableProcessors(),
                 empty,
@@ -182,6 +188,7 @@ public final class BackupEndpoint implements Closeable {
                 restoreRun.getId(),
                 restore.getEndedNumber(),
                 restore.isOnlyPrepared(),
-                restore.getLastStart());
+                restore.getLastStart(),
+                writeTimesStartMicros.isPresent() ? writeTimesStartMicros.getAsLong() : null);
     }
 }

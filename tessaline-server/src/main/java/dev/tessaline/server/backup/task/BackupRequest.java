@@ -1,6 +1,7 @@
 package dev.tessaline.server.backup.task;
 
 import dev.tessaline.core.backup.RestoreRun;
+import dev.tessaline.server.backup.format.BackupFormat;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -12,11 +13,12 @@ import org.jspecify.annotations.Nullable;
  * @param restoreNumber for BEGIN_RESTORE
  * @param restoreStartMicros for BEGIN_RESTORE, the cluster time at which the command started
  * @param task for RUN_TASK
- * @param answeredChallenge for RUN_TASK, the {@link TaskStatus#permitChallenge} of the last reply, or 0; null from release 0.4.0
+ * @param answeredChallenge for RUN_TASK, the {@link TaskStatus#permitChallenge} of the last reply, or 0
  * @param startSeconds for RECORD_BACKUP, the Unix time at which a backup began that is now complete
- * @param runId for the requests that begin, abandon or finish a restore, the {@link RestoreRun} of the command; 0 from release 0.5.0.
+ * @param runId for the requests that begin, abandon or finish a restore, the {@link RestoreRun} of the command.
  *     For those that suspend or resume purges, any id of the command.
  * @param previousRunId the run that {@code runId} may take over from
+ * @param maxFormatVersion for RUN_TASK, the latest backup format that the command knows; 0 from release 0.6.0
  */
 public record BackupRequest(
         Kind kind,
@@ -25,25 +27,26 @@ public record BackupRequest(
         long restoreNumber,
         long restoreStartMicros,
         @Nullable Task task,
-        @Nullable Long answeredChallenge,
+        long answeredChallenge,
         long startSeconds,
         long runId,
-        long previousRunId) {
+        long previousRunId,
+        int maxFormatVersion) {
     public BackupRequest(Kind kind) {
-        this(kind, null, 0, 0, 0, null, null, 0, 0, 0);
+        this(kind, null, 0, 0, 0, null, 0, 0, 0, 0, 0);
     }
 
     public BackupRequest(
             Kind kind, String backupId, long initialPurgedRound, long restoreNumber, long restoreStartMicros) {
-        this(kind, backupId, initialPurgedRound, restoreNumber, restoreStartMicros, null, null, 0, 0, 0);
+        this(kind, backupId, initialPurgedRound, restoreNumber, restoreStartMicros, null, 0, 0, 0, 0, 0);
     }
 
     public BackupRequest(Task task, long answeredChallenge) {
-        this(Kind.RUN_TASK, null, 0, 0, 0, task, answeredChallenge, 0, 0, 0);
+        this(Kind.RUN_TASK, null, 0, 0, 0, task, answeredChallenge, 0, 0, 0, BackupFormat.LATEST);
     }
 
     public BackupRequest(Instant backupStartTime) {
-        this(Kind.RECORD_BACKUP, null, 0, 0, 0, null, null, backupStartTime.getEpochSecond(), 0, 0);
+        this(Kind.RECORD_BACKUP, null, 0, 0, 0, null, 0, backupStartTime.getEpochSecond(), 0, 0, 0);
     }
 
     public BackupRequest withRun(long newPreviousRunId, long newRunId) {
@@ -57,7 +60,8 @@ public record BackupRequest(
                 answeredChallenge,
                 startSeconds,
                 newRunId,
-                newPreviousRunId);
+                newPreviousRunId,
+                maxFormatVersion);
     }
 
     /** What to do, and what the reply is. */
@@ -66,7 +70,7 @@ public record BackupRequest(
         LIST_MEMBERS,
         /** Replies with a {@link ReplicaSummary}, as the next eight do. */
         INSPECT,
-        /** Takes the arguments of BEGIN_RESTORE, and is sent from feature level 4. */
+        /** Takes the arguments of BEGIN_RESTORE. */
         PREPARE_RESTORE,
         BEGIN_RESTORE,
         STOP_LOADS,

@@ -3,7 +3,6 @@ package dev.tessaline.server.backup.task;
 import dev.tessaline.core.backup.RangeReader;
 import dev.tessaline.core.repair.copy.KeyLookup;
 import dev.tessaline.core.repair.protocol.BlockHashes;
-import dev.tessaline.core.repair.protocol.Fingerprints;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Page;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,10 +48,17 @@ final class CreateTask {
         this.lastToken = task.tokens().last();
     }
 
-    static PartWriter.Result writePart(Task task, TaskControl control, ObjectStore store, TaskSettings settings)
+    static PartWriter.Result writePart(
+            Task task, TaskControl control, ObjectStore store, TaskSettings settings, IntSupplier formatVersion)
             throws IOException {
         var writer = new PartWriter(
-                store, task.backupId(), settings.nodeName(), task.tokens(), task.parts(), settings.targetFileBytes());
+                store,
+                task.backupId(),
+                settings.nodeName(),
+                task.tokens(),
+                task.parts(),
+                formatVersion,
+                settings.targetFileBytes());
         RangeReader reader = control.openResource(() -> control.getService().openReader(task.tokens()));
         try {
             control.awaitCompletion(completion -> reader.catchUp(control::recordProgress, completion));
@@ -92,7 +99,7 @@ final class CreateTask {
                         record -> restoredFingerprints.put(record.getHeader(), PartWriter.computeFingerprint(record))));
         Function<RecordHeader, OptionalLong> fingerprintGetter = header -> {
             if (!header.isRestoredValue()) {
-                return OptionalLong.of(Fingerprints.hashHeader(header));
+                return OptionalLong.of(PartWriter.computeFingerprint(header));
             }
             Long fingerprint = restoredFingerprints.get(header);
             return fingerprint == null ? OptionalLong.empty() : OptionalLong.of(fingerprint);

@@ -1,5 +1,6 @@
 package dev.tessaline.server.backup.task;
 
+import dev.tessaline.core.backup.BackupService;
 import dev.tessaline.core.repair.protocol.RestoreStart;
 import dev.tessaline.core.ring.TokenRange;
 import java.util.List;
@@ -9,31 +10,33 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a node can do for a backup or restore; {@link LocalRestore} defines the ranges and rounds of a restore.
  *
- * @param fencingWrites whether every member orders the writes of clients after those of an ended job
+ * @param level5Active whether every member has proposals and record extensions
  * @param taskSlotCount the tasks that it runs at a time
- * @param runningBackupIds the backups whose command has polled it in the last seconds; null from release 0.4.0
+ * @param runningBackupIds the backups whose command has polled it in the last seconds
  * @param restoringId the backup of its unfinished restore
- * @param mergedRanges those in which the restore may be abandoned; null from release 0.4.0
- * @param restoreRunId the run that controls its restore; null from release 0.5.0 or earlier
+ * @param mergedRanges those in which the restore may be abandoned
+ * @param restoreRunId the run that controls its restore
  * @param endedRestoreNumber the latest restore that it knows to have ended, or 0
  * @param restoreOnlyPrepared whether its unfinished restore has yet to allow loads
  * @param lastRestoreStart of the latest restore that it knows of
+ * @param writeTimesStartMicros see {@link BackupService#getWriteTimesStartMicros}; null while it is unknown
  */
 public record ReplicaSummary(
         String clusterId,
-        boolean fencingWrites,
+        boolean level5Active,
         int taskSlotCount,
         int coreCount,
         boolean empty,
         List<TokenRange> votingRanges,
-        @Nullable Set<String> runningBackupIds,
+        Set<String> runningBackupIds,
         @Nullable String restoringId,
         long initialPurgedRound,
         long purgedRound,
         List<TokenRange> loadedRanges,
         List<TokenRange> restoredRanges,
-        @Nullable List<TokenRange> mergedRanges,
-        @Nullable Long restoreRunId,
+        List<TokenRange> mergedRanges,
+        long restoreRunId,
         long endedRestoreNumber,
         boolean restoreOnlyPrepared,
-        @Nullable RestoreStart lastRestoreStart) {}
+        @Nullable RestoreStart lastRestoreStart,
+        @Nullable Long writeTimesStartMicros) {}

@@ -2,7 +2,6 @@ package dev.tessaline.server.backup.task;
 
 import dev.tessaline.core.backup.BackupService;
 import dev.tessaline.core.backup.KeyReplacer;
-import dev.tessaline.core.backup.UnknownDeleteTimeException;
 import dev.tessaline.core.repair.pacing.Direction;
 import dev.tessaline.server.backup.format.DamagedFileException;
 import dev.tessaline.server.backup.format.FileNames.Stage;
@@ -26,6 +25,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +38,7 @@ final class TaskRunner implements AutoCloseable {
 
     private final TaskSettings settings;
     private final BackupService service;
+    private final IntSupplier formatVersion;
     private final Executor controlLoop;
     private final ThreadPoolExecutor threads;
     private final SpareCpuExecutor spareCpuThreads;
@@ -50,7 +51,8 @@ final class TaskRunner implements AutoCloseable {
         }
     }
 
-    TaskRunner(TaskSettings settings, BackupService service, Executor controlLoop) {
+    TaskRunner(TaskSettings settings, BackupService service, IntSupplier formatVersion, Executor controlLoop) {
+        this.formatVersion = formatVersion;
         this.settings = settings;
         this.service = service;
         this.controlLoop = controlLoop;
@@ -112,7 +114,7 @@ final class TaskRunner implements AutoCloseable {
                     failure instanceof DamagedFileException
                             || failure.getCause() instanceof FileSystemException
                             || (failure.getCause() instanceof ExecutionException cause
-                                    && cause.getCause() instanceof UnknownDeleteTimeException));
+                                    && KeyReplacer.isPermanent(cause.getCause())));
         } catch (RejectedExecutionException _) {
             return createFailure("the node is stopping", false);
         } catch (RuntimeException failure) {
@@ -125,7 +127,9 @@ final class TaskRunner implements AutoCloseable {
         return switch (task.kind()) {
             case CREATE ->
                 new TaskStatus.Result(
-                        CreateTask.writePart(task, control, store, settings), List.of(), KeyReplacer.Result.EMPTY);
+                        CreateTask.writePart(task, control, store, settings, formatVersion),
+                        List.of(),
+                        KeyReplacer.Result.EMPTY);
             case VERIFY -> {
                 List<String> damage = new ArrayList<>();
                 for (PartSummary part : task.parts()) {

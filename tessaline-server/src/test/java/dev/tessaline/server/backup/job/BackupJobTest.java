@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tessaline.core.backup.KeyReplacer;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.server.admin.Json;
+import dev.tessaline.server.backup.format.BackupFormat;
 import dev.tessaline.server.backup.format.Manifest;
 import dev.tessaline.server.backup.format.PartWriter;
 import dev.tessaline.server.backup.repository.Repository;
@@ -145,14 +146,21 @@ class BackupJobTest {
                         0L,
                         endedRestoreNumber,
                         false,
-                        null);
+                        null,
+                        0L);
         };
     }
 
     private TaskStatus writeEmptyPart(Task task) {
         try {
             PartWriter.Result part = new PartWriter(
-                            new DirectoryStore(directory), task.backupId(), "n0", task.tokens(), List.of(), 1024)
+                            new DirectoryStore(directory),
+                            task.backupId(),
+                            "n0",
+                            task.tokens(),
+                            List.of(),
+                            () -> BackupFormat.LATEST,
+                            1024)
                     .finish(task.tokens().last());
             onPartWritten.run();
             return new TaskStatus(0, 0, new TaskStatus.Result(part, List.of(), KeyReplacer.Result.EMPTY), null);

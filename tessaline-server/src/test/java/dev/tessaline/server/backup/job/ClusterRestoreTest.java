@@ -8,6 +8,7 @@ import dev.tessaline.core.repair.protocol.RestoreStart;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.server.admin.Json;
+import dev.tessaline.server.backup.format.BackupFormat;
 import dev.tessaline.server.backup.format.FileNames;
 import dev.tessaline.server.backup.format.Manifest;
 import dev.tessaline.server.backup.format.PartSummary;
@@ -58,6 +59,9 @@ class ClusterRestoreTest {
     private volatile String restoringId;
     private volatile long runId;
     private volatile RestoreStart lastStart;
+    private volatile boolean level5Active = true;
+    private volatile Long writeTimesStartMicros = 0L;
+    private final Set<Task.Kind> taskKinds = ConcurrentHashMap.newKeySet();
 
     @BeforeEach
     void startNodes() throws IOException {
@@ -103,7 +107,7 @@ class ClusterRestoreTest {
         Manifest backup = createManifest(backupId, clusterId);
         var selection = new KeyReplacer.Selection(99_000_000, 101_000_000, true, 200_000_000);
 
-        assertThatThrownBy(() -> createJob().restoreKeys(connectCluster(), backup, "*", selection))
+        assertThatThrownBy(() -> createJob().restoreKeys(connectCluster(), backup, "*", selection, false))
                 .hasMessageContainingAll(BACKUP_ID, "1970-01-01T00:01:40Z", "omit --changed-after");
     }
 
@@ -121,8 +125,80 @@ class ClusterRestoreTest {
         var selection =
                 new KeyReplacer.Selection(minMicros == null ? Long.MIN_VALUE : minMicros, maxMicros, true, 200_000_000);
 
-        assertThat(createJob().restoreKeys(connectCluster(), createManifest(backupId, clusterId), "*", selection))
+        assertThat(createJob()
+                        .restoreKeys(connectCluster(), createManifest(backupId, clusterId), "*", selection, false))
                 .isEqualTo(KeyReplacer.Result.EMPTY);
+    }
+
+    /** All times are in seconds. An empty start of the write times is unknown. */
+    @ParameterizedTest
+    @CsvSource({
+        "100, 99, 150, --changed-after 1970-01-01T00:01:39Z is before 1970-01-01T00:01:40Z",
+        "100, 99, , --changed-after 1970-01-01T00:01:39Z is before",
+        "100, , 99, --changed-before 1970-01-01T00:01:39Z is before",
+        ", 150, 160, has not ended on every node"
+    })
+    void timesFromBeforeTheUpgradeNeedTheFlag(Long startSeconds, Long minSeconds, Long maxSeconds, String message)
+            throws Exception {
+        writeTimesStartMicros = startSeconds == null ? null : startSeconds * 1_000_000;
+
+        assertTimesNeedTheFlag(createSelection(minSeconds, maxSeconds), message);
+    }
+
+    @Test
+    void timesFromBeforeTheBackupOfARestoredClusterNeedTheFlag() throws Exception {
+        lastStart = new RestoreStart("000002-19700101T000050Z-00000000", 100_000_000);
+
+        assertTimesNeedTheFlag(createSelection(49L, 60L), "is before backup 000002-");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 100, 150", "100, , 100", "100, , ", ", , ", "0, -5, 1"})
+    void timesFromAfterTheUpgradeNeedNoFlag(Long startSeconds, Long minSeconds, Long maxSeconds) throws Exception {
+        writeTimesStartMicros = startSeconds == null ? null : startSeconds * 1_000_000;
+
+        createJob()
+                .restoreKeys(
+                        connectCluster(),
+                        createManifest(BACKUP_ID, "1"),
+                        "*",
+                        createSelection(minSeconds, maxSeconds),
+                        false);
+
+        assertThat(taskKinds).contains(Task.Kind.REPLACE);
+    }
+
+    @Test
+    void anUpgradeDelaysARestoreOfKeysAndOneOfFormat2() throws Exception {
+        level5Active = false;
+        Manifest backup = createManifest(BACKUP_ID, "2");
+
+        assertThatThrownBy(
+                        () -> createJob().restoreKeys(connectCluster(), backup, "*", KeyReplacer.Selection.ALL, true))
+                .hasMessageContainingAll("--match needs release 0.7.0", "finish the upgrade first");
+        assertThatThrownBy(() -> createJob().restoreCluster(connectCluster(), backup, 0))
+                .hasMessageContainingAll(BACKUP_ID, "finish the upgrade first");
+        assertThat(taskKinds).isEmpty();
+        assertThat(restoringId).isNull();
+    }
+
+    private void assertTimesNeedTheFlag(KeyReplacer.Selection selection, String message) throws Exception {
+        Manifest backup = createManifest(BACKUP_ID, "1");
+
+        assertThatThrownBy(() -> createJob().restoreKeys(connectCluster(), backup, "*", selection, false))
+                .hasMessageContainingAll(message, "--accept-unknown-write-times");
+        assertThat(taskKinds).isEmpty();
+
+        createJob().restoreKeys(connectCluster(), backup, "*", selection, true);
+        assertThat(taskKinds).contains(Task.Kind.REPLACE);
+    }
+
+    private static KeyReplacer.Selection createSelection(Long minSeconds, Long maxSeconds) {
+        return new KeyReplacer.Selection(
+                minSeconds == null ? Long.MIN_VALUE : minSeconds * 1_000_000,
+                maxSeconds == null ? Long.MAX_VALUE : maxSeconds * 1_000_000,
+                true,
+                200_000_000);
     }
 
     @Test
@@ -149,7 +225,13 @@ class ClusterRestoreTest {
 
     private Manifest createManifest(String backupId, String clusterId) throws IOException {
         PartSummary part = new PartWriter(
-                        new DirectoryStore(directory), backupId, "n0", TokenRange.ALL, List.of(), 1024)
+                        new DirectoryStore(directory),
+                        backupId,
+                        "n0",
+                        TokenRange.ALL,
+                        List.of(),
+                        () -> BackupFormat.LATEST,
+                        1024)
                 .finish(Long.MAX_VALUE)
                 .summary();
         return new Manifest(
@@ -180,6 +262,7 @@ class ClusterRestoreTest {
                                 .toList());
             }
             case RUN_TASK -> {
+                taskKinds.add(request.task().kind());
                 if (request.task().kind() == Task.Kind.LOAD) {
                     begunCountsAtLoads.add(begunRacks.size());
                     loadedRacks.add(rack);
@@ -199,7 +282,7 @@ class ClusterRestoreTest {
         List<TokenRange> loadedRanges = loadedRacks.contains(rack) ? List.of(TokenRange.ALL) : List.of();
         return new ReplicaSummary(
                 "1",
-                true,
+                level5Active,
                 1,
                 1,
                 true,
@@ -214,6 +297,7 @@ class ClusterRestoreTest {
                 runId,
                 0,
                 !begunRacks.contains(rack),
-                lastStart);
+                lastStart,
+                writeTimesStartMicros);
     }
 }

@@ -1,7 +1,6 @@
 package dev.tessaline.server.backup.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.core.backup.KeyReplacer;
 import dev.tessaline.core.ring.NodeAddress;
@@ -34,7 +33,6 @@ class FaultyMemberTest {
     private final List<FakeNode> nodes = new CopyOnWriteArrayList<>();
     private final Semaphore healthyInspections = new Semaphore(0);
     private volatile boolean cutOff;
-    private volatile boolean upgrading;
 
     @BeforeEach
     void startNodes() throws IOException {
@@ -64,36 +62,18 @@ class FaultyMemberTest {
     @Test
     void theOthersTakeARangeOnWhichAMemberFailsAlthoughItIsAlwaysFirst() throws InterruptedException {
         BackupCluster cluster = connectCluster();
-        var phase = createPhase(cluster, Task.Kind.VERIFY);
+        var phase = createPhase(cluster);
 
         new PhaseRunner(cluster, phase, new JobProgress(_ -> {})).runUntilDone("verifying");
 
         assertThat(phase.getResults()).hasSize(1);
     }
 
-    @Test
-    void aRestoreIsNotAbandonedBesideAMemberOfRelease050() {
-        upgrading = true;
-
-        assertThatThrownBy(() -> BackupJob.abandonRestores(connectCluster(), _ -> {}))
-                .hasMessageContaining("finish the upgrade first");
-    }
-
-    @Test
-    void aMemberOfRelease050ReplacesNoKeys() {
-        upgrading = true;
-        BackupCluster cluster = connectCluster();
-        var phase = createPhase(cluster, Task.Kind.REPLACE);
-
-        assertThatThrownBy(() -> phase.assignWork(cluster.refreshMembers().getFirst()))
-                .hasMessageContaining("finish the upgrade first");
-    }
-
-    private static SingleCopyPhase createPhase(BackupCluster cluster, Task.Kind kind) {
+    private static SingleCopyPhase createPhase(BackupCluster cluster) {
         var backup = new Manifest("000001-19700101T000000Z-00000000", "1", "", 0, List.of());
         return new SingleCopyPhase(
                 cluster,
-                new TaskTemplate(kind, () -> new StoreLocation("/backups", null), backup),
+                new TaskTemplate(Task.Kind.VERIFY, () -> new StoreLocation("/backups", null), backup),
                 _ -> Long.MAX_VALUE);
     }
 
@@ -121,7 +101,7 @@ class FaultyMemberTest {
         }
         if (request.kind() == BackupRequest.Kind.INSPECT) {
             // In each round, the others learn of their work only after the faulty member has taken the range.
-            if (!faulty && !upgrading) {
+            if (!faulty) {
                 healthyInspections.acquire();
             }
             return new ReplicaSummary(
@@ -132,16 +112,17 @@ class FaultyMemberTest {
                     false,
                     List.of(TokenRange.ALL),
                     Set.of(),
-                    upgrading ? "backup" : null,
+                    null,
                     0,
                     0,
                     List.of(),
                     List.of(),
                     List.of(),
-                    upgrading && faulty ? null : 0L,
+                    0,
                     0,
                     false,
-                    null);
+                    null,
+                    0L);
         }
         if (faulty) {
             healthyInspections.release(2);

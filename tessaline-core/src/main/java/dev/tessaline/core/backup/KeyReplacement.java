@@ -1,0 +1,157 @@
+package dev.tessaline.core.backup;
+
+import dev.tessaline.core.backup.KeyReplacer.Result;
+import dev.tessaline.core.backup.KeyReplacer.Selection;
+import dev.tessaline.core.replication.Expiry;
+import dev.tessaline.core.replication.JobTicket;
+import dev.tessaline.core.replication.JobUpdate;
+import dev.tessaline.core.replication.KeyState;
+import dev.tessaline.core.replication.UpdateResult;
+import dev.tessaline.core.replication.UpdateTime;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.store.WriteInfo;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@code restore --match} does with one key. Unless the run is dry, it changes the revision of a key that it
+ * leaves too, so that no earlier write appears afterwards.
+ *
+ * <pre>
+ * reply: floor of the replaced record in milliseconds | undated: 1 bit | replaced: 1 bit
+ * </pre>
+ */
+final class KeyReplacement extends JobUpdate {
+    private static final long UNCHANGED_REPLY = 0;
+    private static final long REPLACED_FLAG = 1;
+    private static final long UNDATED_FLAG = 2;
+    private static final int FLAG_COUNT = 2;
+
+    private final Selection selection;
+
+    KeyReplacement(KeyedValue record, Selection selection, @Nullable JobTicket ticket) {
+        super(record.key(), record.value(), ticket);
+        this.selection = selection;
+    }
+
+    static Result decodeReply(long reply) {
+        return new Result(1, reply & REPLACED_FLAG, (reply >> FLAG_COUNT) * 1000, (reply & UNDATED_FLAG) == 0 ? 0 : 1);
+    }
+
+    @Override
+    protected UpdateResult planWrite(KeyState state, UpdateTime time) {
+        VersionedValue record = getRecord();
+        byte[] value = Expiry.isExpired(record.expiresAtMillis(), time.now()) ? null : record.value();
+        if (value == null && !state.hasValue()) {
+            return createResult(record.version().hasReportHistory() ? keepAbsent(state, time) : state, UNCHANGED_REPLY);
+        }
+        if (value != null && holdsRecord(state)) {
+            return createResult(state, UNCHANGED_REPLY);
+        }
+        if (mayMissDelete(state, time)) {
+            return UpdateResult.ofError(
+                    "tombstones were purged while the command was paused or its replicas restarted, so absent keys may have been deleted "
+                            + "during the command, and were not restored; a repeated command restores them whatever --changed-before is");
+        }
+        boolean undated = isUndated(state);
+        OptionalLong selectedMicros = undated
+                ? OptionalLong.of(
+                        Math.clamp(time.getMicros(), selection.minTimestampMicros(), selection.maxTimestampMicros()))
+                : findSelectedMicros(state.getWriteInfo());
+        if (selectedMicros.isEmpty()) {
+            return createResult(state, UNCHANGED_REPLY);
+        }
+        WriteInfo info = mergeFloors(state, time);
+        if (record.getEventTimeMillis().isEmpty()) {
+            // A late report from after --changed-before must still apply.
+            long writtenMicros = Math.clamp(selection.maxTimestampMicros(), 0, time.getMicros());
+            info = selectHigherFloor(info, createFloorInfo(writtenMicros));
+        }
+        KeyState newState = (value == null
+                        ? state.withoutValue(time)
+                        : state.withValue(value, record.expiresAtMillis(), time))
+                .withWriteInfo(new WriteInfo(
+                        info.floor(),
+                        info.floorSetByReport(),
+                        record.getEventTimeMillis(),
+                        time.getMicros(),
+                        selectedMicros));
+        return createResult(
+                record.version().hasReportHistory() ? newState.withReportHistory() : newState,
+                (state.getWriteInfo().getFloorMillis() << FLAG_COUNT) | (undated ? UNDATED_FLAG : 0) | REPLACED_FLAG);
+    }
+
+    private UpdateResult createResult(KeyState newState, long reply) {
+        return selection.dryRun() ? UpdateResult.ofNoChange(reply) : UpdateResult.ofChange(newState, reply);
+    }
+
+    /** Makes an absent key reject the reports that it rejected in the backup. The same times select it as before. */
+    private KeyState keepAbsent(KeyState state, UpdateTime time) {
+        WriteInfo floorInfo = mergeFloors(state, time);
+        if (state.hasReportHistory() && floorInfo.equals(state.getWriteInfo())) {
+            return state;
+        }
+        WriteInfo times = isUndated(state) ? WriteInfo.NONE : state.getWriteInfo();
+        return state.withReportHistory()
+                .withWriteInfo(new WriteInfo(
+                        floorInfo.floor(),
+                        floorInfo.floorSetByReport(),
+                        times.eventTimeMillis(),
+                        times.writeTimeMicros(),
+                        times.replacedWriteTimeMicros()));
+    }
+
+    /** Returns the write info with the higher floor, of the key and the backup. A wrong one of the backup counts as the present. */
+    private WriteInfo mergeFloors(KeyState state, UpdateTime time) {
+        if (!getRecord().version().hasReportHistory()) {
+            return state.getWriteInfo();
+        }
+        WriteInfo info = getRecord().getWriteInfo();
+        boolean valid =
+                info.getFloorMillis() <= (info.floorSetByReport() ? time.maxValidFloorMillis() : time.getMillis());
+        return selectHigherFloor(state.getWriteInfo(), valid ? info : createFloorInfo(time.getMicros()));
+    }
+
+    private static WriteInfo selectHigherFloor(WriteInfo present, WriteInfo other) {
+        return present.admitsReport(other.floor()) ? other : present;
+    }
+
+    private static WriteInfo createFloorInfo(long timeMicros) {
+        return WriteInfo.ofBlindWrite(Version.createFloor(timeMicros));
+    }
+
+    /** Returns whether the key has no value, and a purge removes its time or has done so. That must not change the result. */
+    private boolean isUndated(KeyState state) {
+        WriteInfo info = state.getWriteInfo();
+        return !state.hasValue()
+                && ((info.writeTimeMicros() == 0 && info.eventTimeMillis().isEmpty())
+                        || (!state.hasReportHistory() && info.writeTimeMicros() < selection.startMicros()));
+    }
+
+    /** Returns the first time of a write that is within the bounds. Only the write of a job has different times. */
+    private OptionalLong findSelectedMicros(WriteInfo info) {
+        return Stream.of(
+                        info.replacedWriteTimeMicros().stream(),
+                        info.eventTimeMillis().stream().map(timeMillis -> timeMillis * 1000),
+                        OptionalLong.of(info.writeTimeMicros()).stream())
+                .flatMapToLong(times -> times)
+                .filter(selection::isWithinBounds)
+                .findFirst();
+    }
+
+    /**
+     * Returns whether a purge may have erased the tombstone of a DEL from after the job's start, which must stay. A
+     * round in the future comes from wrong clocks; later tombstones exceed it, and are not due yet.
+     */
+    private boolean mayMissDelete(KeyState state, UpdateTime time) {
+        return state.getWriteInfo().floor().isNone()
+                && !selection.dryRun()
+                && selection.maxTimestampMicros() != Long.MAX_VALUE
+                && selection.startMicros() != 0
+                && selection.startMicros() <= state.getPurgedRound()
+                && state.getPurgedRound() <= time.now().latestMicros();
+    }
+}

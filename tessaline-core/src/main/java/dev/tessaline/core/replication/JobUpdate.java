@@ -1,0 +1,151 @@
+package dev.tessaline.core.replication;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.RequestId;
+import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.time.TimeBounds;
+import dev.tessaline.core.wire.WireReader;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One step of the write of a key by a job, which is an {@code import} or a {@code restore --match}.
+ *
+ * <ol>
+ *   <li>A step without a ticket plans the write, and returns a {@link JobTicket} with the key's revision.
+ *   <li>The caller proves that the job is still running.
+ *   <li>A step with the ticket writes if the key still has that revision, and otherwise plans again. It may be resent.
+ * </ol>
+ *
+ * <p>A paused node can run the last step at any time after the job has ended. Every write after that end follows the
+ * read of the revision and changes it, so the step then fails, whatever the clocks say.
+ */
+public abstract class JobUpdate implements KeyUpdate {
+    private static final int MAX_CONFLICT_COUNT = 500;
+
+    private final Key key;
+    private final VersionedValue record;
+    private final @Nullable JobTicket ticket;
+    private final long recordHash;
+
+    /** Creates a step for the job's {@code record} of {@code key}. */
+    protected JobUpdate(Key key, VersionedValue record, @Nullable JobTicket ticket) {
+        this.key = key;
+        this.record = record;
+        this.ticket = ticket;
+        this.recordHash = Hashing.xxh3_64()
+                .hashStream()
+                .putByteArray(key.getBytes())
+                .putByteArray(Objects.requireNonNullElse(record.value(), new byte[0]))
+                .putBoolean(record.isTombstone())
+                .putLong(record.expiresAtMillis())
+                .putOptionalLong(record.getEventTimeMillis())
+                .getAsLong();
+    }
+
+    /** Returns the ticket for the next step, or null if the key is done and {@code result} has the job's reply. */
+    public static @Nullable JobTicket findTicket(UpdateResult result) {
+        return result.value() == null ? null : new WireReader(result.value()).read(JobTicket::decode);
+    }
+
+    /**
+     * Returns what the job does with a key that has {@code state}, and a reply that is not negative. A result whose
+     * new state is {@code state} itself needs no ticket. It only changes the revision, which cancels the delayed writes
+     * of earlier jobs, and UNCERTAIN writes that the quorum has not seen.
+     */
+    protected abstract UpdateResult planWrite(KeyState state, UpdateTime time);
+
+    @Override
+    @SuppressWarnings("ReferenceEquality") // See planWrite.
+    public final UpdateResult apply(KeyState state, UpdateTime time) {
+        if (ticket != null) {
+            OptionalLong reply = state.findReply(ticket.requestId());
+            if (reply.isPresent()) {
+                return UpdateResult.ofNoChange(reply.getAsLong());
+            }
+            if (state.hasRevision(ticket.revision())) {
+                // Cluster time may have stepped back since the read.
+                TimeBounds readTime = TimeBounds.ofExact(Math.min(ticket.readTimeMicros(), time.getMicros()));
+                return planWrite(state, new UpdateTime(readTime, time.maxValidFloorMillis()));
+            }
+            if (isOverwritten(state, ticket)) {
+                return UpdateResult.ofNoChange(ticket.reply());
+            }
+        }
+        UpdateResult plan = planWrite(state, time);
+        KeyState newState = plan.newState();
+        if (newState == null || newState == state) {
+            return plan;
+        }
+        int conflictCount = ticket == null ? 0 : ticket.conflictCount() + 1;
+        if (conflictCount == MAX_CONFLICT_COUNT) {
+            return UpdateResult.ofError(
+                    "key %s has changed between its read and its write in %d attempts; stop the clients that write it"
+                            .formatted(key, MAX_CONFLICT_COUNT));
+        }
+        var nextTicket = new JobTicket(
+                state.getRevision(),
+                state.createRequestId(computeNonce(time.getMicros()), time),
+                time.getMicros(),
+                newState.getWriteInfo().floor().timestampMicros(),
+                plan.number(),
+                conflictCount);
+        return UpdateResult.ofNoChange(0).withValue(nextTicket.toBytes());
+    }
+
+    @Override
+    public final Expiry getExpiry() {
+        return Expiry.ofUnixTime(record.expiresAtMillis());
+    }
+
+    @Override
+    public final @Nullable RequestId getRequestId() {
+        return ticket == null ? null : ticket.requestId();
+    }
+
+    @Override
+    public final boolean checksRequestId() {
+        return true;
+    }
+
+    @Override
+    public final boolean isExclusive() {
+        return true;
+    }
+
+    protected final VersionedValue getRecord() {
+        return record;
+    }
+
+    /** Returns whether {@code state} has the value, expiry and event time of the job's record, which has a value. */
+    protected final boolean holdsRecord(KeyState state) {
+        return Arrays.equals(state.getValue(), record.value())
+                && state.getExpiresAtMillis() == record.expiresAtMillis()
+                && state.getWriteInfo().eventTimeMillis().equals(record.getEventTimeMillis());
+    }
+
+    /** Returns whether the ticket, if there is one, was issued for this key and record. */
+    final boolean hasValidTicket() {
+        return ticket == null || ticket.requestId().nonce() == computeNonce(ticket.readTimeMicros());
+    }
+
+    /** Two jobs share a request id only if they write the same record at the same time. */
+    private long computeNonce(long readTimeMicros) {
+        return Hashing.xxh3_64().hashLongLongToLong(recordHash, readTimeMicros);
+    }
+
+    /**
+     * Returns whether a blind write has followed the read, and would have replaced the planned write. That write then
+     * counts as made just before it. It must not be repeated, because a client may have read it, and the blind write
+     * has erased the history that would tell.
+     */
+    private static boolean isOverwritten(KeyState state, JobTicket ticket) {
+        Version root = state.getHistory().root();
+        return root.timestampMicros() >= ticket.requestId().timeMicros()
+                && (!root.isReport() || root.timestampMicros() > ticket.floorMicros());
+    }
+}
