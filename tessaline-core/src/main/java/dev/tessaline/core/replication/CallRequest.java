@@ -9,14 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** A request that reports to a {@link ClientCall}, for callers that can afford an allocation. */
 final class CallRequest<T extends @Nullable Object> extends KeyRequest {
     private final ClientCall<T> call;
-    private Function<KeyRequest, T> result;
-
-    /** Creates a request whose operation calls {@link #setResult}. */
-    CallRequest(Key key, ClientCall<T> call) {
-        this(key, call, _ -> {
-            throw new IllegalStateException("the operation has set no result");
-        });
-    }
+    private final Function<KeyRequest, T> result;
 
     private CallRequest(Key key, ClientCall<T> call, Function<KeyRequest, T> result) {
         this.call = call;
@@ -48,10 +41,6 @@ final class CallRequest<T extends @Nullable Object> extends KeyRequest {
                 report.expiry().millis(),
                 report.expiry().relative());
         getRecord().shareValue(report.value());
-    }
-
-    void setResult(T value) {
-        result = _ -> value;
     }
 
     @Override

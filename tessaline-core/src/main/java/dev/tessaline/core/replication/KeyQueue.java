@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs the requests of each key in order, one batch at a time. Confined to one data loop.
  *
- * <p>Requests that arrive while their key is busy form the next batch, which costs one query and at most one store
- * however many requests it holds. So a hot key is not limited to one request per round trip. A request never joins a
+ * <p>Requests that arrive while their key is busy form the next batch, which costs the rounds of a single request
+ * however many it holds. So a hot key is not limited to one request per round trip. A request never joins a
  * batch that has started, because that batch's query may predate a write that the client has seen acknowledged.
  *
  * <p>The wait behind a batch that succeeds does not count towards the deadlines of a read or a report.
@@ -129,7 +129,7 @@ final class KeyQueue {
     }
 
     private static boolean canShareBatch(KeyRequest previous, KeyRequest next) {
-        if (previous.exclusiveOperation != null || next.exclusiveOperation != null) {
+        if (previous.needsOwnBatch() || next.needsOwnBatch()) {
             return false;
         }
         if (previous.getKind() == KeyRequest.Kind.SET && next.isRead()) {
@@ -197,7 +197,13 @@ final class KeyQueue {
             while (request != null) {
                 KeyRequest next = request.next;
                 request.next = null;
-                request.onSuccess(request.keyExisted);
+                RequestException refusal = request.refusal;
+                if (refusal == null) {
+                    request.onSuccess(request.keyExisted);
+                } else {
+                    request.refusal = null;
+                    request.onFailure(refusal);
+                }
                 request = next;
             }
         }
@@ -212,16 +218,36 @@ final class KeyQueue {
             refuseRequests(_ -> null);
         }
 
-        /** Fails the writes whose clients have given up, and returns whether there were or may be any. The others then join the next batch. */
-        boolean refuseAbandonedWrites(long nowNanos) {
+        /** Returns whether the client of a running write has given up, or a probe is about to show that. */
+        boolean mayHaveAbandonedWrite(long nowNanos) {
             for (KeyRequest request = first; request != null; request = request.next) {
                 if (request.isAbandonedWrite(nowNanos)
                         || (request.needsFixedDeadline() && request.isProbingClient(nowNanos))) {
-                    refuseRequests(candidate -> candidate.isAbandonedWrite(nowNanos) ? noQuorum : null);
                     return true;
                 }
             }
             return false;
+        }
+
+        /** Fails the writes whose clients have given up. Nothing was stored, so the others join the next batch. */
+        void refuseAbandonedWrites(long nowNanos) {
+            refuseRequests(request -> request.isAbandonedWrite(nowNanos) ? noQuorum : null);
+        }
+
+        /** Moves the running requests that follow {@code last} to the next batch. Nothing may have been stored. */
+        void postponeRequestsAfter(KeyRequest last) {
+            KeyRequest postponed = last.next;
+            if (postponed == null) {
+                return;
+            }
+            last.next = null;
+            KeyRequest lastPostponed = postponed;
+            while (lastPostponed.next != null) {
+                lastPostponed = lastPostponed.next;
+            }
+            lastPostponed.next = firstSuccessor;
+            lastSuccessor = firstSuccessor == null ? lastPostponed : lastSuccessor;
+            firstSuccessor = postponed;
         }
 
         /** Fails the first of several running requests, between two rounds. */
@@ -399,7 +425,7 @@ final class KeyQueue {
             startNanos = context.rounds().getTimeNanos();
             recordValue(request.getRecord());
             if (request.exclusiveOperation != null) {
-                request.exclusiveOperation.apply(this).start();
+                request.exclusiveOperation.apply(context, this).start();
             } else if (request.isReport()) {
                 setNewerOperation.start();
             } else {

@@ -2,10 +2,11 @@ package dev.tessaline.core.replication;
 
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.core.store.RequestId;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.TimeBounds;
 import java.util.Objects;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,9 +53,14 @@ public abstract class KeyRequest {
 
     /** Creates the operation of a rare request that needs a batch of its own. */
     @Nullable
-    Function<KeyQueue.Batch, Operation> exclusiveOperation;
+    BiFunction<Operation.Context, KeyQueue.Batch, Operation> exclusiveOperation;
 
     boolean keyExisted;
+    boolean possiblyApplied;
+
+    /** The error that is the result of this request, although its batch succeeds. */
+    @Nullable
+    RequestException refusal;
 
     public final void prepareGet() {
         prepare(Kind.GET, VersionedValue.NO_EXPIRY, false);
@@ -81,6 +87,7 @@ public abstract class KeyRequest {
                 newUpdate.getExpiry().millis(),
                 newUpdate.getExpiry().relative());
         update = newUpdate;
+        eventTimeMillis = newUpdate.getEventTimeMillis().orElse(0);
     }
 
     final KeyUpdate getUpdate() {
@@ -169,7 +176,7 @@ public abstract class KeyRequest {
     }
 
     final boolean needsFixedDeadline() {
-        return !isRead() && (!isReport() || exclusiveOperation != null);
+        return !isRead() && !isReport();
     }
 
     final boolean isAbandonedWrite(long nowNanos) {
@@ -182,6 +189,51 @@ public abstract class KeyRequest {
 
     final boolean isReport() {
         return kind == Kind.SET_NEWER;
+    }
+
+    final boolean hasEventTime() {
+        return isReport() || (update != null && update.getEventTimeMillis().isPresent());
+    }
+
+    final @Nullable RequestId getRequestId() {
+        return update == null ? null : update.getRequestId();
+    }
+
+    /** See {@link KeyUpdate#checksRequestId}. */
+    final boolean checksRequestId() {
+        return update != null && update.checksRequestId();
+    }
+
+    final boolean needsOwnBatch() {
+        return exclusiveOperation != null
+                || (update != null && (update.isExclusive() || update.getRequestId() != null));
+    }
+
+    /** Returns whether the result depends on the bytes of the present value, or may keep them. */
+    final boolean needsValue() {
+        return isRead() || (update != null && update.needsValue());
+    }
+
+    /** Makes {@code found} the result of a read at {@code now}; null means that the key has no value. */
+    final void setReadResult(@Nullable RecordBuffer found, TimeBounds now) {
+        if (found == null) {
+            record.setAbsent();
+            return;
+        }
+        if (found.getExpiresAtMillis() != VersionedValue.NO_EXPIRY) {
+            readTime = now;
+        }
+        if (!found.equals(record)) {
+            record.copyRecord(found);
+        }
+    }
+
+    /**
+     * Returns, during {@link #reserveReadBytes}, whether a write of this request's batch may have taken effect. A refusal
+     * then makes all those writes UNCERTAIN.
+     */
+    public final boolean isPossiblyApplied() {
+        return possiblyApplied;
     }
 
     final boolean isExpiryRelative() {
@@ -208,7 +260,7 @@ public abstract class KeyRequest {
      */
     public abstract void reserveReadBytes(int valueBytes, Completion completion);
 
-    /** {@code keyExisted} tells whether the query phase of a SET or DEL found a value; this test is not atomic with the write. */
+    /** {@code keyExisted} tells whether a DEL removed a value. Below feature level 5, that test is not atomic with the write. */
     public abstract void onSuccess(boolean keyExisted);
 
     public abstract void onFailure(RequestException cause);

@@ -80,7 +80,9 @@ public interface KeyValueService {
      * Like {@link #setNewer}, but also stores {@code report} if the key was deleted or has expired since. The result is
      * false if the key keeps a later value.
      */
-    void restoreReport(Key key, EventTimeWrite report, ClientCall<Boolean> call);
+    default void restoreReport(Key key, EventTimeWrite report, ClientCall<Boolean> call) {
+        submit(CallRequest.createUpdate(key, new RestoreReport(report), call, result -> result.number() == 1));
+    }
 
     /** Runs one step of a {@link JobUpdate} for {@code record}. */
     default void importRecord(Key key, ImportedRecord record, ClientCall<ImportedRecord.Outcome> call) {

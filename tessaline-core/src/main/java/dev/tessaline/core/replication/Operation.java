@@ -1,17 +1,19 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.replication.round.RoundTable;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the register protocol for a batch of requests on one key, and again for each later batch. It starts query and store rounds
- * and receives their outcomes. Confined to one data loop.
+ * Runs the protocol for a batch of requests on one key. It starts query and store rounds and receives their outcomes.
+ * Confined to one data loop.
  */
 abstract class Operation {
     /** What the operations of one coordinator share. */
@@ -21,9 +23,10 @@ abstract class Operation {
             Versions versions,
             Metrics.Counter ignoredReports,
             QueryResult queryResult,
-            JobWriter jobWriter,
-            WriteDates writeDates) {}
+            Contention.Statistics contention,
+            ReservationReader reservations) {}
 
+    final Context context;
     final RoundTable rounds;
     final KeyQueue.Batch batch;
     final TimeAdmission timeAdmission;
@@ -34,15 +37,14 @@ abstract class Operation {
     /** The time that the last query found on the replicas, of which one is in another rack. */
     long peerTimeMillis;
 
-    private final QueryResult queryResult;
     private @Nullable QueryRound queryRound;
     private @Nullable StoreRound storeRound;
     private @Nullable QueryResult unconfirmedResult;
 
     Operation(Context context, KeyQueue.Batch batch) {
+        this.context = context;
         this.rounds = context.rounds;
         this.timeAdmission = context.timeAdmission;
-        this.queryResult = context.queryResult;
         this.batch = batch;
     }
 
@@ -53,7 +55,9 @@ abstract class Operation {
         run();
     }
 
-    abstract void run();
+    void run() {
+        startQuery();
+    }
 
     abstract void handleQueryResult(QueryResult result);
 
@@ -64,26 +68,26 @@ abstract class Operation {
         handleStored(record);
     }
 
-    /** Returns, during a query, whether a write of the batch may have taken effect already. */
+    /**
+     * Handles a store that has missed its votes. Replicas may hold its record all the same.
+     *
+     * @param promise the highest one that denied a vote, or {@link Version#NONE} if the store was only refused
+     */
+    abstract void handleMissedVotes(Version promise);
+
+    /** Returns whether a write of the batch may have taken effect, or may do so later. The batch then cannot change. */
     abstract boolean isPossiblyApplied();
 
-    /** Returns, during a query, whether a client's reply depends on the record that it finds. The query then includes the value. */
-    boolean exposesQueriedRecord() {
-        return false;
-    }
+    /** Returns a buffer that the next query may overwrite with the value that it finds, or null if it needs none. */
+    abstract @Nullable RecordBuffer getValueBuffer();
 
     /**
-     * A report is stored without a query, so a replica that lacks an acknowledged write can hold an older report that was sent after
-     * it. The key never has that value, and the other reply may be too early to show it. So a report that only one reply has counts once a
-     * quorum has had it as the latest record.
+     * Asks whether a quorum has had the {@linkplain QueryResult#isUnconfirmedReport unconfirmed report} of {@code
+     * result} as its latest record. If so, {@link #handleQueryResult} gets the result again.
      */
-    final void handleQueryQuorum(QueryResult result) {
-        if (result.isUnconfirmedReport() && exposesQueriedRecord()) {
-            unconfirmedResult = result.createCopy();
-            getStoreRound().startAfterQuery(StoreRound.Kind.CONFIRMATION, result.getLatest(), result);
-        } else {
-            handleQueryResult(result);
-        }
+    final void confirmReport(QueryResult result) {
+        unconfirmedResult = result.createCopy();
+        getStoreRound().startAfterQuery(StoreRound.Kind.CONFIRMATION, result.getLatest(), result);
     }
 
     final void handleConfirmation(boolean confirmed) {
@@ -97,9 +101,14 @@ abstract class Operation {
         }
     }
 
-    /** Returns a buffer that a query may overwrite with the value that it finds. */
-    RecordBuffer getValueBuffer() {
-        return new RecordBuffer();
+    /** Stores the latest record of {@code result} again, or its tombstone if it has {@code expired}. */
+    final void writeBack(StoreRound.Kind kind, QueryResult result, boolean expired) {
+        RecordBuffer record = result.getLatest();
+        if (expired) {
+            record.setRecord(
+                    new VersionedValue(record.getVersion(), null, record.getExpiresAtMillis(), record.getExtension()));
+        }
+        getStoreRound().startAfterQuery(kind, record, result);
     }
 
     /** Drops every reference to the requests of the finished batch, and to their records. */
@@ -130,15 +139,16 @@ abstract class Operation {
                 : storeRound.prefetchOwnObjects() + batch.getKey().prefetchValue();
     }
 
-    final void startQuery(boolean includeValue) {
+    final void startQuery() {
         if (queryRound == null) {
             queryRound = new QueryRound(this);
         }
-        queryRound.start(includeValue ? getValueBuffer() : null);
+        queryRound.start(getValueBuffer());
     }
 
-    final QueryResult getQueryResult() {
-        return queryResult;
+    /** A write that may have been applied uses all its time to find out, since it can no longer fail cleanly. */
+    final long getQueryDeadlineNanos() {
+        return isPossiblyApplied() ? batch.getFirst().getDeadlineNanos() : batch.getFirst().queryDeadlineNanos;
     }
 
     final StoreRound getStoreRound() {
@@ -158,7 +168,29 @@ abstract class Operation {
         now = timeAdmission.getTimeAfter(peerTimeMillis, rounds.getReplyGroup());
     }
 
-    final void handleQueryTimeout() {
+    /**
+     * Returns whether the writes of the batch may take a new version, or else ends this operation. After a pause of
+     * this process, that version would exceed those of the writes that their clients have made since.
+     */
+    final boolean admitNewVersion() {
+        long nowNanos = rounds.getTimeNanos();
+        if (nowNanos - batch.getFirst().getDeadlineNanos() >= 0) {
+            handleTimeout();
+        } else if (!batch.mayHaveAbandonedWrite(nowNanos)) {
+            return true;
+        } else if (isPossiblyApplied()) {
+            batch.failAfterStore();
+        } else {
+            batch.refuseAbandonedWrites(nowNanos);
+        }
+        return false;
+    }
+
+    final boolean canPropose() {
+        return rounds.isActive(FeatureLevel.LEVEL_5);
+    }
+
+    final void handleTimeout() {
         if (isPossiblyApplied()) {
             batch.failAfterStore();
         } else {
@@ -167,11 +199,12 @@ abstract class Operation {
     }
 
     /**
-     * Handles a query that ended because the value, of {@code valueBytes}, exceeds what the batch has room for. A request that finds no
-     * room fails alone, since the others may belong to other clients.
+     * Handles a query that ended because the value, of {@code valueBytes}, exceeds what the batch has room for. A
+     * request that finds no room fails alone, since the others may belong to other clients.
      */
     final void handleLargeValue(int valueBytes) {
         KeyRequest first = batch.getFirst();
+        first.possiblyApplied = isPossiblyApplied();
         first.reserveReadBytes(valueBytes, refusal -> {
             if (refusal == null) {
                 repeatQuery();
@@ -194,12 +227,12 @@ abstract class Operation {
         }
     }
 
-    /** Queries again after replicas refused a store, unless the time for queries is up. */
+    /** Queries again, unless the time for queries is up. */
     final void repeatQuery() {
-        if (rounds.getTimeNanos() - batch.getFirst().queryDeadlineNanos < 0) {
-            startQuery(true);
+        if (rounds.getTimeNanos() - getQueryDeadlineNanos() < 0) {
+            startQuery();
         } else {
-            handleQueryTimeout();
+            handleTimeout();
         }
     }
 }

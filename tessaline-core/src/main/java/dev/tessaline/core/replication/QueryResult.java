@@ -5,43 +5,53 @@ import dev.tessaline.core.replication.context.ReservationFence;
 import dev.tessaline.core.replication.quorum.ReplicaReply;
 import dev.tessaline.core.replication.quorum.ReplySet;
 import dev.tessaline.core.store.RecordBuffer;
-import dev.tessaline.core.time.TimeBounds;
+import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.VersionedValue;
+import org.jspecify.annotations.Nullable;
 
-/** What a query quorum holds for one key. One instance serves a coordinator, so it is valid only during the call that gets it. */
+/** What two votes hold for one key. One instance serves a coordinator, so it is valid only during the call that gets it. */
 final class QueryResult {
     private RecordBuffer latest = new RecordBuffer();
+    private Version promise = Version.NONE;
     private long sourceReplicatedRound;
-    private long writeReplicatedRound;
+    private long highestReplicatedRound;
     private long purgedRound;
-    private long highestTimestampMicros;
     private boolean storedByQuorum;
     private boolean unconfirmedReport;
-    private boolean reportHistory;
+    private boolean valueIncluded;
     private long fenceMicros;
     private RangeDescriptor descriptor = RangeDescriptor.UNKNOWN;
 
-    /** Sets the result from the records that the two votes of {@code quorum} had. */
+    /** Sets the result from the records that the two votes of {@code quorum} had. A placeholder becomes absent. */
+    @SuppressWarnings("ReferenceEquality") // The test avoids the collector's store barrier.
     void combine(
-            ReplySet.QueryQuorum quorum, RecordBuffer firstRecord, RecordBuffer secondRecord, long highestFenceMicros) {
+            ReplySet.QueryQuorum quorum,
+            RecordBuffer firstRecord,
+            RecordBuffer secondRecord,
+            boolean includesValue,
+            long highestFenceMicros) {
+        Version highestPromise = Version.max(firstRecord.getPromise(), secondRecord.getPromise());
+        if (promise != highestPromise) {
+            promise = highestPromise;
+        }
+        dropPlaceholder(firstRecord);
+        dropPlaceholder(secondRecord);
         ReplicaReply first = quorum.pair().first();
         ReplicaReply second = quorum.pair().second();
         boolean secondLater = isLater(secondRecord, firstRecord);
         boolean equal = !secondLater && !isLater(firstRecord, secondRecord);
-        long highestReplicatedRound = Math.max(first.replicatedRound(), second.replicatedRound());
         latest = secondLater ? secondRecord : firstRecord;
+        valueIncluded = includesValue;
         fenceMicros = highestFenceMicros;
-        writeReplicatedRound = 0;
         unconfirmedReport = !equal && latest.getVersion().isReport();
-        reportHistory = hasReportHistory(firstRecord) || hasReportHistory(secondRecord);
         descriptor = quorum.descriptor();
+        highestReplicatedRound = Math.max(first.replicatedRound(), second.replicatedRound());
         purgedRound = Math.max(first.purgedRound(), second.purgedRound());
         if (latest.isAbsent()) {
             sourceReplicatedRound = Math.min(first.replicatedRound(), second.replicatedRound());
-            highestTimestampMicros = highestReplicatedRound;
             storedByQuorum = true;
         } else {
             sourceReplicatedRound = equal ? highestReplicatedRound : (secondLater ? second : first).replicatedRound();
-            highestTimestampMicros = Math.max(highestReplicatedRound, latest.getTimestampMicros());
             storedByQuorum = equal && !quorum.hasPendingNode();
         }
     }
@@ -50,12 +60,13 @@ final class QueryResult {
     QueryResult createCopy() {
         var copy = new QueryResult();
         copy.latest = latest;
+        copy.promise = promise;
         copy.sourceReplicatedRound = sourceReplicatedRound;
-        copy.writeReplicatedRound = writeReplicatedRound;
+        copy.highestReplicatedRound = highestReplicatedRound;
         copy.purgedRound = purgedRound;
-        copy.highestTimestampMicros = highestTimestampMicros;
         copy.storedByQuorum = storedByQuorum;
-        copy.reportHistory = reportHistory;
+        copy.unconfirmedReport = unconfirmedReport;
+        copy.valueIncluded = valueIncluded;
         copy.fenceMicros = fenceMicros;
         copy.descriptor = descriptor;
         return copy;
@@ -70,6 +81,26 @@ final class QueryResult {
         return latest;
     }
 
+    /** Returns whether the value of the latest record was requested. Otherwise its bytes and length mean nothing. */
+    boolean includesValue() {
+        return valueIncluded;
+    }
+
+    /** Returns whether {@code record} is the latest record, whatever its promise and report history. */
+    boolean hasRecord(@Nullable VersionedValue record) {
+        VersionedValue found = latest.toRecord();
+        return found != null && record != null && !found.supersedes(record) && !record.supersedes(found);
+    }
+
+    /** Returns the higher promise of the votes, which need not be that of the one with the latest record. */
+    Version getPromise() {
+        return promise;
+    }
+
+    boolean hasOpenPromise() {
+        return !promise.isNone() && promise.outbids(latest.getVersion());
+    }
+
     /** Returns the replicated round of a reply that held the latest record; without a record, the lowest replicated round. */
     long getSourceReplicatedRound() {
         return sourceReplicatedRound;
@@ -77,21 +108,9 @@ final class QueryResult {
 
     /** Returns the highest version timestamp or replicated round in the quorum. */
     long getHighestTimestampMicros() {
-        return highestTimestampMicros;
-    }
-
-    /**
-     * Lets a SET or DEL stay below the replicated rounds. The latest record must have a report history, so that no round erases it or that
-     * write. Replicas admit the write up to the same purged round as one above the replicated rounds.
-     */
-    void excludeReplicatedRounds() {
-        writeReplicatedRound = highestTimestampMicros + Versions.WRITE_STEP_MICROS - 1;
-        highestTimestampMicros = latest.getTimestampMicros();
-    }
-
-    /** Returns the round under which replicas admit a SET or DEL, or 0 if its timestamp decides. */
-    long getWriteReplicatedRound() {
-        return writeReplicatedRound;
+        return Math.max(
+                highestReplicatedRound,
+                latest.getVersion().withoutPendingErasure().timestampMicros());
     }
 
     /** Returns whether the replies prove that every later query returns the latest record or a later one. */
@@ -99,18 +118,24 @@ final class QueryResult {
         return storedByQuorum;
     }
 
-    /** Returns whether the latest record has the version of a report, and only one vote had it. */
+    /** Returns whether the replies also prove that every later proposal sees the latest record or a later one. */
+    boolean isSettled() {
+        return storedByQuorum && !hasOpenPromise();
+    }
+
+    /**
+     * Returns whether the latest record has the version of a report, and only one vote had it. A report is stored
+     * without a query, so a replica that lacks an acknowledged write can hold an older report that was sent after it.
+     * The key never has that value, and the other reply may be too early to show it.
+     */
     boolean isUnconfirmedReport() {
         return unconfirmedReport;
     }
 
-    /** Returns whether a reply had a report history, which the latest record may not have inherited yet. */
-    boolean hasReportHistory() {
-        return reportHistory;
-    }
-
+    /** Notes that a store of the latest record has had its votes. */
     void markStoredByQuorum() {
         storedByQuorum = true;
+        unconfirmedReport = false;
     }
 
     /** Returns the highest {@link ReservationFence} of the replies. */
@@ -123,13 +148,19 @@ final class QueryResult {
         return descriptor;
     }
 
-    /** The result is durable only once a quorum stores the latest record. */
-    StoredRecord toStoredRecord(TimeBounds time) {
-        return new StoredRecord(latest.toRecord(), sourceReplicatedRound, purgedRound, time);
+    boolean namesPendingNode() {
+        return descriptor.entries().stream().anyMatch(entry -> entry.pending() != null);
     }
 
-    private static boolean hasReportHistory(RecordBuffer record) {
-        return !record.isAbsent() && record.getVersion().hasReportHistory();
+    /** {@code base} is the immutable form of the latest record. */
+    KeyState toKeyState(@Nullable VersionedValue base) {
+        return KeyState.of(base, sourceReplicatedRound, purgedRound, highestReplicatedRound);
+    }
+
+    private static void dropPlaceholder(RecordBuffer record) {
+        if (record.isPlaceholder()) {
+            record.setAbsent();
+        }
     }
 
     private static boolean isLater(RecordBuffer candidate, RecordBuffer other) {

@@ -50,7 +50,7 @@ final class QueryRound extends Round {
         fenceMicros = ReservationFence.NONE;
         request.prepareQuery(
                 batch.getKey(), valueBuffer == null ? 0 : batch.getFirst().getMaxReadBytes());
-        begin(batch.getFirst().queryDeadlineNanos);
+        begin(operation.getQueryDeadlineNanos());
         Route route = router.guessRoute(request.getToken());
         Peer spare = router.chooseSpareOwner(route, request.getToken(), valueBuffer != null);
         boolean localAsked = false;
@@ -123,12 +123,17 @@ final class QueryRound extends Round {
         if (quorum != null) {
             finishWithQuorum();
             operation.peerTimeMillis = getPeerTimeMillis();
-            QueryResult result = operation.getQueryResult();
-            result.combine(quorum, records[quorum.firstIndex()], records[quorum.secondIndex()], fenceMicros);
+            QueryResult result = operation.context.queryResult();
+            result.combine(
+                    quorum,
+                    records[quorum.firstIndex()],
+                    records[quorum.secondIndex()],
+                    knownValue != null,
+                    fenceMicros);
             if (borrowedIndex >= 0 && result.getLatest().equals(records[borrowedIndex])) {
                 result.replaceLatest(copyBorrowedRecord());
             }
-            operation.handleQueryQuorum(result);
+            operation.handleQueryResult(result);
         } else if (replySet.isAwaitingRestore()) {
             finish();
             operation.handleQueryRefusal(RequestException.createNotRestoredError());
@@ -153,7 +158,7 @@ final class QueryRound extends Round {
 
     @Override
     protected void handleTimeout() {
-        operation.handleQueryTimeout();
+        operation.handleTimeout();
     }
 
     @Override

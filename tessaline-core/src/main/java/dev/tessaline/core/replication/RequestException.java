@@ -54,6 +54,12 @@ public final class RequestException extends Exception {
                         + " 'tessaline status' names the clocks that differ");
     }
 
+    /** Returns the failure of a proposal below feature level 5. */
+    public static RequestException createUpgradeError() {
+        return new RequestException(
+                Kind.ERR, "this command needs release 0.7.0 or later on every node; finish the upgrade first");
+    }
+
     static RequestException createNotRestoredError() {
         return new RequestException(
                 Kind.NOTREADY,

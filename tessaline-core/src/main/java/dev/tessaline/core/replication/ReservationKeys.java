@@ -9,11 +9,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
- * Names the keys that hold the reservations of a {@link JobWriter}, {@link WriteDates} and {@link JobTimes}. They are in the hash slot of the key that
- * they protect.
+ * Recognizes the hidden keys of release 0.6.0, which replicas erase at feature level 5, and names those of its
+ * reservations. They are in the hash slot of the key that they protect.
  *
  * <pre>
- * "\0tessaline-reservation" | '{' | tag: 2 bytes | '}' | report history: 0 or 1, 2 for a date, 3 for a write time, 4 for job times, or 5 for a minimum date | hash of the key: 16 bytes
+ * "\0tessaline-reservation" | '{' | tag: 2 bytes | '}' | type: 1 byte | hash of the key: 16 bytes
  * </pre>
  */
 public final class ReservationKeys {
@@ -23,14 +23,9 @@ public final class ReservationKeys {
     private static final byte[] PREFIX = "\0tessaline-reservation{".getBytes(StandardCharsets.US_ASCII);
     private static final int KEY_BYTES = PREFIX.length + Character.BYTES + 2 + 2 * Long.BYTES;
 
-    private static final int DATE_KEY_TYPE = 2;
-    private static final int WRITE_TIME_KEY_TYPE = 3;
-    private static final int JOB_TIME_KEY_TYPE = 4;
-    private static final int MIN_DATE_KEY_TYPE = 5;
-
     private ReservationKeys() {}
 
-    /** Is initialized by the first job. */
+    /** Is initialized at its first use. */
     private static final class SlotTags {
         static final char[] TAGS = createTags();
 
@@ -54,37 +49,14 @@ public final class ReservationKeys {
         return length == KEY_BYTES && Arrays.equals(bytes, offset, offset + PREFIX.length, PREFIX, 0, PREFIX.length);
     }
 
-    /**
-     * A key's timestamps start anew if its first report follows a purge, so versions with a report history have their own
-     * reservation. Otherwise the tombstone of an earlier reservation could supersede theirs.
-     */
-    static Key createReservationKey(Key key, boolean hasReportHistory) {
-        return createHiddenKey(key, hasReportHistory ? 1 : 0);
-    }
-
-    static Key createDateKey(Key key) {
-        return createHiddenKey(key, DATE_KEY_TYPE);
-    }
-
-    static Key createMinDateKey(Key key) {
-        return createHiddenKey(key, MIN_DATE_KEY_TYPE);
-    }
-
-    public static Key createWriteTimeKey(Key key) {
-        return createHiddenKey(key, WRITE_TIME_KEY_TYPE);
-    }
-
-    public static Key createJobTimeKey(Key key) {
-        return createHiddenKey(key, JOB_TIME_KEY_TYPE);
-    }
-
-    private static Key createHiddenKey(Key key, int type) {
+    /** Versions with a report history have a reservation of their own. */
+    public static Key createReservationKey(Key key, boolean hasReportHistory) {
         HashValue128 hash = Hashing.xxh3_128().hashBytesTo128Bits(key.getBytes());
         return Key.of(ByteBuffer.allocate(KEY_BYTES)
                 .put(PREFIX)
                 .putChar(SlotTags.TAGS[KeyTokens.getSlot(key.getToken())])
                 .put((byte) '}')
-                .put((byte) type)
+                .put((byte) (hasReportHistory ? 1 : 0))
                 .putLong(hash.getMostSignificantBits())
                 .putLong(hash.getLeastSignificantBits())
                 .array());

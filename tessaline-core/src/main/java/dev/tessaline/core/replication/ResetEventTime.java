@@ -24,8 +24,22 @@ public enum ResetEventTime implements KeyUpdate {
                 || (!info.floorSetByReport() && isAhead(info.getFloorMillis(), time.now()));
     }
 
+    /** Returns whether a blind record of {@code version} may have a wrong floor. Only its extension can tell. */
+    static boolean mayBeWrongFloor(Version version, UpdateTime time) {
+        long floorMillis = version.timestampMicros() / 1000;
+        boolean validReport =
+                version.isReport() && !version.isRestoredReport() && floorMillis <= time.maxValidFloorMillis();
+        return !validReport && isAhead(floorMillis, time.now());
+    }
+
+    static String describeWrongFloor(WriteInfo info) {
+        return ("the key ignores reports up to %d ms, which wrong clocks have put ahead of cluster time, so this report cannot be"
+                        + " ordered. If the nodes' clocks are correct now, run RESETEVENTTIME on the key")
+                .formatted(info.getFloorMillis());
+    }
+
     /** Returns whether no write before {@code now} has validly been made at {@code timeMillis}. */
-    static boolean isAhead(long timeMillis, TimeBounds now) {
+    private static boolean isAhead(long timeMillis, TimeBounds now) {
         return timeMillis > now.getLatestMillis() + MAX_WRITE_LEAD_MILLIS;
     }
 

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each range is read from a query quorum, exactly as a single key is, so a move of the range cannot hide a key. The
  * cursor is a token, which means the same on every node before and after any move. A key on which the two owners
- * disagree, whose value has expired, or that a pending node may lack, is decided by an ordinary read. Records are counted by {@link
+ * disagree, that has an open promise, whose value has expired, or that a pending node may lack, is decided by an ordinary read. Records are counted by {@link
  * Key#getScanWeight}, here and at the replicas, which bounds a page in bytes.
  */
 final class ScanOperation {
@@ -99,12 +99,15 @@ final class ScanOperation {
 
     /** Headers decide a key only where a read would need no write-back. All replicas have had a tombstone that is pending erasure. */
     private void classifyKey(Key key, List<RecordHeader> copies, boolean hasPendingNode, TimeBounds now) {
+        boolean openPromise = copies.stream().anyMatch(RecordHeader::hasOpenPromise);
         if (ReservationKeys.isReservationKey(key)
-                || copies.stream().allMatch(copy -> copy.version().isPendingErasure())) {
+                || (!openPromise
+                        && copies.stream().allMatch(copy -> copy.version().isPendingErasure()))) {
             return;
         }
         RecordHeader header = copies.getFirst();
         boolean storedByQuorum = copies.size() == 2
+                && !openPromise
                 && !hasPendingNode
                 && !header.supersedes(copies.getLast())
                 && !copies.getLast().supersedes(header);

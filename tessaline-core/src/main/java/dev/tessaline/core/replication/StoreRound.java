@@ -1,6 +1,5 @@
 package dev.tessaline.core.replication;
 
-import dev.tessaline.core.replication.context.ReservationFence;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.protocol.Reply;
 import dev.tessaline.core.replication.protocol.ReplyStatus;
@@ -13,26 +12,34 @@ import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.Version;
 import org.jspecify.annotations.Nullable;
 
-/** Sends one record to all replicas of its key, and waits until a quorum has it on disk. */
+/**
+ * Sends one record to all replicas of its key, and waits until a quorum has it on disk. A replica whose promise is
+ * higher than the record's version keeps the record but denies its vote.
+ */
 final class StoreRound extends Round {
     /** Why the record is stored. */
     enum Kind {
-        /** A SET or DEL. Some replica may already expose its version, so it is never repeated under another one. */
+        /** A blind SET, or below feature level 5 a DEL. */
         WRITE,
-        /** A report that follows no query. Its version follows from its arguments. */
-        NEW_REPORT,
-        /** A report, or the later record that its query found. */
-        QUERIED_REPORT,
+
+        /** A report, whose version follows from its arguments. The replies tell whether it is superseded. */
+        REPORT,
+
+        /** The result of a proposal. */
+        ACCEPT,
+
         /** A read that stores what it is about to return. It does not need the majority of nodes. */
         WRITE_BACK,
-        /** A write-back of a report, which also asks whether a quorum has had it as the latest record. It is part of the query. */
-        CONFIRMATION,
-        /** No record is stored: the replicas raise their {@link ReservationFence}. */
-        FENCE_UPDATE;
 
-        /** Returns whether the operation may abandon this round and start again with a query. */
-        boolean isRepeatable() {
-            return this != WRITE && this != FENCE_UPDATE;
+        /** A write-back of the record that contains or supersedes a write, which is then acknowledged. */
+        ACKNOWLEDGED_WRITE_BACK,
+
+        /** A write-back of a report, which also asks whether a quorum has had it as the latest record. */
+        CONFIRMATION;
+
+        /** Returns whether the record has a new version, so that its timestamp admits it, or nothing can. */
+        boolean hasNewVersion() {
+            return this == WRITE || this == ACCEPT;
         }
     }
 
@@ -40,6 +47,7 @@ final class StoreRound extends Round {
     private Kind kind = Kind.WRITE;
     private boolean awaitingOtherRack;
     private @Nullable Version supersedingVersion;
+    private Version highestPromise = Version.NONE;
 
     StoreRound(Operation operation) {
         super(operation.rounds, new ReplicaRequest(RequestKind.STORE, operation.batch.getKey()));
@@ -48,67 +56,40 @@ final class StoreRound extends Round {
 
     /** Stores {@code record} on the replicas that {@code query} found. The record must not change until the round ends. */
     void startAfterQuery(Kind newKind, RecordBuffer record, QueryResult query) {
-        if (newKind == Kind.WRITE
-                && table.getTimeNanos() - operation.batch.getFirst().getDeadlineNanos() >= 0) {
-            // After a pause of this process, the new version would exceed those of the writes that the client has made
-            // since.
-            operation.handleQueryTimeout();
-            return;
-        }
-        if (newKind == Kind.WRITE && operation.batch.refuseAbandonedWrites(table.getTimeNanos())) {
-            return;
-        }
-        long sourceReplicatedRound =
-                newKind == Kind.WRITE ? query.getWriteReplicatedRound() : query.getSourceReplicatedRound();
-        start(
-                newKind,
-                record,
-                sourceReplicatedRound,
-                ReplicaRequest.NO_DEADLINE,
-                router.getRoute(query.getDescriptor()));
-    }
-
-    /**
-     * Stores {@code record} on the probable replicas.
-     *
-     * @param deadlineMillis the time after which replicas refuse the store, or {@link ReplicaRequest#NO_DEADLINE}. The local rack
-     *     may have been paused together with this node, so with a deadline it is asked only after another rack has accepted.
-     */
-    void startWithoutQuery(Kind newKind, RecordBuffer record, long sourceReplicatedRound, long deadlineMillis) {
-        start(
-                newKind,
-                record,
-                sourceReplicatedRound,
-                deadlineMillis,
-                router.guessRoute(operation.batch.getKey().getToken()));
-    }
-
-    /** Raises the fence of the probable replicas of {@code key}. */
-    void startFenceUpdate(RecordBuffer key, long reservedMicros) {
-        key.copyKey(operation.batch.getKey());
-        request.prepareFenceUpdate(key, reservedMicros);
-        sendStores(Kind.FENCE_UPDATE, false, router.guessRoute(key.getToken()));
-    }
-
-    private void start(
-            Kind newKind, RecordBuffer record, long sourceReplicatedRound, long deadlineMillis, Route route) {
-        if (newKind != Kind.WRITE && newKind != Kind.NEW_REPORT) {
+        if (newKind != Kind.WRITE && newKind != Kind.REPORT) {
             record.copyKey(operation.batch.getKey());
         }
+        long sourceReplicatedRound = newKind.hasNewVersion() ? 0 : query.getSourceReplicatedRound();
         if (newKind == Kind.CONFIRMATION) {
             request.prepareConfirmation(record, sourceReplicatedRound);
         } else {
-            request.prepareStore(record, sourceReplicatedRound, newKind == Kind.NEW_REPORT, deadlineMillis);
+            request.prepareStore(record, sourceReplicatedRound, newKind == Kind.REPORT, ReplicaRequest.NO_DEADLINE);
         }
-        sendStores(newKind, deadlineMillis != ReplicaRequest.NO_DEADLINE, route);
+        sendStores(newKind, false, router.getRoute(query.getDescriptor()));
+    }
+
+    /**
+     * Stores a report that follows no query on the probable replicas.
+     *
+     * @param deadlineMillis the time after which replicas refuse the store, or {@link ReplicaRequest#NO_DEADLINE}. The
+     *     local rack may have been paused together with this node, so with a deadline it is asked only after another
+     *     rack has accepted.
+     */
+    void startReport(RecordBuffer report, long deadlineMillis) {
+        request.prepareStore(report, 0, true, deadlineMillis);
+        sendStores(Kind.REPORT, deadlineMillis != ReplicaRequest.NO_DEADLINE, router.guessRoute(report.getToken()));
     }
 
     private void sendStores(Kind newKind, boolean otherRackFirst, Route route) {
         kind = newKind;
         awaitingOtherRack = otherRackFirst;
         supersedingVersion = null;
+        if (!highestPromise.isNone()) {
+            highestPromise = Version.NONE;
+        }
         begin(operation.batch.getFirst().getDeadlineNanos());
-        Peer delayedOwner = router.chooseDelayedOwner(route, request.getToken());
+        // A replica that gets an accept late shows an open promise meanwhile, for which other requests wait.
+        Peer delayedOwner = kind == Kind.ACCEPT ? null : router.chooseDelayedOwner(route, request.getToken());
         for (Peer node : route.nodes()) {
             askPeer(node, node.equals(delayedOwner));
         }
@@ -123,9 +104,9 @@ final class StoreRound extends Round {
     protected boolean acceptReply(Reply reply, int index) {
         if (reply.getStatus() == ReplyStatus.SUPERSEDED) {
             Version version = reply.getRecord().getVersion();
-            if (supersedingVersion == null || version.compareTo(supersedingVersion) > 0) {
-                supersedingVersion = version;
-            }
+            supersedingVersion = supersedingVersion == null ? version : Version.max(supersedingVersion, version);
+        } else if (reply.getStatus() == ReplyStatus.OUTBID) {
+            highestPromise = Version.max(highestPromise, reply.getPromise());
         } else if (reply.getStatus() != ReplyStatus.STORED) {
             return !reply.getStatus().isSuccess();
         }
@@ -149,19 +130,17 @@ final class StoreRound extends Round {
             }
             return true;
         }
-        if (kind.isRepeatable() && needsQuery(replySet)) {
+        int refusalCount = replySet.countRefusals(ReplyStatus.OUTBID);
+        if (!kind.hasNewVersion()) {
+            refusalCount += replySet.countRefusals(ReplyStatus.BELOW_PURGED_ROUND)
+                    + replySet.countRefusals(ReplyStatus.DEADLINE_PASSED);
+        }
+        if (hasLostQuorum(refusalCount)) {
             finish();
-            operation.repeatQuery();
+            operation.handleMissedVotes(highestPromise);
             return true;
         }
         return false;
-    }
-
-    /** A single refusal ends the round only after the other replicas have had the hedge delay to form a quorum. */
-    private boolean needsQuery(ReplySet replySet) {
-        return replySet.countRefusals(ReplyStatus.BELOW_PURGED_ROUND)
-                        + replySet.countRefusals(ReplyStatus.DEADLINE_PASSED)
-                > (wasRetried() ? 0 : 1);
     }
 
     @Override
@@ -178,10 +157,6 @@ final class StoreRound extends Round {
 
     @Override
     protected void handleTimeout() {
-        if (kind == Kind.CONFIRMATION) {
-            operation.handleQueryTimeout();
-        } else {
-            operation.batch.failAfterStore();
-        }
+        operation.handleTimeout();
     }
 }

@@ -5,7 +5,6 @@ import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.RecordBuffer;
-import dev.tessaline.core.store.Version;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
 import java.time.Duration;
@@ -62,39 +61,11 @@ final class TimeAdmission {
         return Math.min(now.getLatestMillis() + maxLeadMillis, EventTimeWrite.MAX_EVENT_TIME_MILLIS);
     }
 
-    /**
-     * Returns whether no coordinator has accepted a report with the event time {@code timeMillis} before {@code now} was read. Another one may
-     * still have the default limit, and a somewhat later time.
-     */
-    boolean isFarInFuture(long timeMillis, TimeBounds now) {
+    /** Another coordinator may still have the default limit on event times, and a somewhat later time. */
+    UpdateTime getUpdateTime(TimeBounds now) {
         long leadMillis = Math.max(
                 maxLeadMillis, ReplicationSettings.DEFAULT.maxEventTimeLead().toMillis());
-        return timeMillis > now.getLatestMillis() + leadMillis + FAR_FUTURE_MARGIN_MILLIS;
-    }
-
-    /** Returns whether {@code version} is that of a report whose event time is not far in the future. */
-    boolean hasValidEventTime(Version version, TimeBounds now) {
-        return !isFarInFuture(Versions.getEventTimeMillis(version).orElse(Long.MAX_VALUE), now);
-    }
-
-    /** Fails the reports of {@code batch}, which {@code found} hides although it may be older. */
-    void refuseUndatedKey(KeyQueue.Batch batch, Version found) {
-        var refusal = new RequestException(
-                RequestException.Kind.ERR,
-                ("the key's record has the timestamp %d ms, far ahead of cluster time, so the report cannot be ordered against it."
-                                + " If the nodes' clocks are correct now, reset the key with DEL and RESTOREREPORT")
-                        .formatted(found.timestampMicros() / 1000));
-        batch.refuseRequests(_ -> countRefusal(refusal));
-    }
-
-    /** Fails the reports of {@code batch}, which {@code found} hides by a wrong timestamp that is too near for a reset. */
-    void refuseWrongTimestamp(KeyQueue.Batch batch, Version found) {
-        var refusal = new RequestException(
-                RequestException.Kind.ERR,
-                ("the key's record has the timestamp %d ms, which wrong clocks or an interrupted import have put ahead of cluster time."
-                                + " The key refuses reports with an earlier event time until cluster time has reached it")
-                        .formatted(found.timestampMicros() / 1000));
-        batch.refuseRequests(_ -> countRefusal(refusal));
+        return new UpdateTime(now, now.getLatestMillis() + leadMillis + FAR_FUTURE_MARGIN_MILLIS);
     }
 
     /** Ends the operation of {@code batch}, and runs its requests again when the time may be known. */
@@ -131,7 +102,7 @@ final class TimeAdmission {
     }
 
     private @Nullable RequestException findRefusal(KeyRequest request, @Nullable RecordBuffer found, TimeBounds now) {
-        if (request.isReport()) {
+        if (request.hasEventTime()) {
             long eventTimeMillis = request.getEventTimeMillis();
             long maxMillis = getMaxEventTimeMillis(now);
             if (eventTimeMillis < 0 || eventTimeMillis > maxMillis) {
@@ -145,7 +116,8 @@ final class TimeAdmission {
         return now.isExact() || !needsExactTime(request, found, now) ? null : RequestException.createClusterTimeError();
     }
 
-    private @Nullable RequestException countRefusal(@Nullable RequestException refusal) {
+    @Nullable
+    RequestException countRefusal(@Nullable RequestException refusal) {
         if (refusal != null && refusal.getKind() == RequestException.Kind.ERR) {
             refusedReports.increment();
         }
@@ -156,16 +128,14 @@ final class TimeAdmission {
         if (found != null && found.hasValue() && isUndecided(Expiry.ofUnixTime(found.getExpiresAtMillis()), now)) {
             return true;
         }
-        return switch (request.getKind()) {
-            case GET -> false;
-            case SET, DELETE, UPDATE ->
-                isUndecided(request.getExpiry(), now)
+        if (request.hasEventTime()) {
+            return isUndecided(request.getExpiry(), now)
+                    || request.getEventTimeMillis() > now.getEarliestMillis() + maxLeadMillis;
+        }
+        return !request.isRead()
+                && (isUndecided(request.getExpiry(), now)
                         || (found != null && found.getVersion().hasReportHistory())
-                        || now.getLatestMillis() - now.getEarliestMillis() > MAX_PLAIN_WRITE_ERROR_MILLIS;
-            case SET_NEWER ->
-                isUndecided(request.getExpiry(), now)
-                        || request.getEventTimeMillis() > now.getEarliestMillis() + maxLeadMillis;
-        };
+                        || now.getLatestMillis() - now.getEarliestMillis() > MAX_PLAIN_WRITE_ERROR_MILLIS);
     }
 
     private static boolean isUndecided(Expiry expiry, TimeBounds now) {

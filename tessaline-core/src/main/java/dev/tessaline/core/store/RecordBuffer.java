@@ -295,8 +295,12 @@ public final class RecordBuffer {
         if (!hasValue()) {
             return isAbsent() ? null : new VersionedValue(getVersion(), null, expiresAtMillis, extension);
         }
-        byte[] value = sharedValue != null ? sharedValue : Arrays.copyOf(reusedValue, valueLoaded ? valueLength : 0);
-        return new VersionedValue(getVersion(), value, expiresAtMillis, extension);
+        return new VersionedValue(getVersion(), toValue(), expiresAtMillis, extension);
+    }
+
+    /** Returns an array that holds exactly the value and never changes. It is empty if the value is not loaded. */
+    public byte[] toValue() {
+        return sharedValue != null ? sharedValue : Arrays.copyOf(reusedValue, valueLoaded ? valueLength : 0);
     }
 
     /** Returns whether this record, which is not absent, replaces that of {@code other} under the {@link MergeRule}. */

@@ -37,6 +37,10 @@ public record Version(long timestampMicros, long writeId) implements Comparable<
         return new Version(reader.readLong(), reader.readLong());
     }
 
+    public static Version max(Version first, Version second) {
+        return first.compareTo(second) >= 0 ? first : second;
+    }
+
     public boolean isNone() {
         return timestampMicros == 0 && writeId == 0;
     }

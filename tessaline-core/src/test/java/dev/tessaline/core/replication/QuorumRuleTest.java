@@ -186,7 +186,7 @@ class QuorumRuleTest {
                 new ReplicaReply(A, 1, 0, state, ReplyStatus.FOUND, first.replicatedRound, 0),
                 new ReplicaReply(B, 1, 1, state, ReplyStatus.FOUND, second.replicatedRound, 0));
         var result = new QueryResult();
-        result.combine(new ReplySet(replies, 1).getQueryQuorum(), first.toBuffer(), second.toBuffer(), 0);
+        result.combine(new ReplySet(replies, 1).getQueryQuorum(), first.toBuffer(), second.toBuffer(), true, 0);
         return result;
     }
 

@@ -2,7 +2,6 @@ package dev.tessaline.server.resp;
 
 import dev.tessaline.core.replication.KeyRequest;
 import dev.tessaline.core.replication.RequestException;
-import dev.tessaline.core.replication.Versions;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.TimeBounds;
@@ -50,7 +49,7 @@ final class ReadCommands {
         return Reply.ofArray(
                 Reply.ofValue(record),
                 Reply.ofInteger(expiresAtMillis == VersionedValue.NO_EXPIRY ? NOT_SET : expiresAtMillis),
-                Reply.ofInteger(Versions.getEventTimeMillis(record.getVersion()).orElse(NOT_SET)));
+                Reply.ofInteger(record.getEventTimeMillis().orElse(NOT_SET)));
     }
 
     private static Reply formatTimeToLive(KeyRequest read, long unitMillis) {

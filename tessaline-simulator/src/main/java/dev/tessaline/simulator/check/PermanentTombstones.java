@@ -82,9 +82,7 @@ final class PermanentTombstones implements NodeObserver {
 
     /** Returns the hidden key of {@code type} that belongs to the same client's key as {@code key}. */
     private static Key createHiddenKey(Key key, int type) {
-        byte[] bytes = (ReservationKeys.isReservationKey(key) ? key : ReservationKeys.createWriteTimeKey(key))
-                .getBytes()
-                .clone();
+        byte[] bytes = key.getBytes().clone();
         bytes[bytes.length - TYPE_OFFSET_FROM_END] = (byte) type;
         return Key.of(bytes);
     }

@@ -3,7 +3,6 @@ package dev.tessaline.simulator.client;
 import dev.tessaline.checker.HistoryChecker;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
-import dev.tessaline.core.replication.Versions;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Version;
@@ -74,8 +73,7 @@ public final class ReportClient {
                     check.accept(value);
                     checkStoredExpiry.accept(value);
                     if (value != null) {
-                        call.setValueId((int)
-                                Versions.getEventTimeMillis(value.version()).orElseThrow());
+                        call.setValueId((int) value.getEventTimeMillis().orElseThrow());
                     }
                 });
         return call;

@@ -4,7 +4,6 @@ import dev.tessaline.checker.HistoryChecker;
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
-import dev.tessaline.core.replication.JobWriter;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.runtime.Completion;
@@ -159,7 +158,7 @@ final class ReportOrderChecker {
             long startMillis = simulation.getTrueTimeMillis();
             events.add("%s %d at %d".formatted(command, value[0], startMillis));
             Runnable onWritten = () -> {
-                long backdatingMillis = command == Command.JOB ? JobWriter.MAX_BACKDATING.toMillis() : 0;
+                long backdatingMillis = command == Command.JOB ? 3100 : 0;
                 long latestMillis = simulation.getTrueTimeMillis() + TimeChecker.TOLERANCE_MILLIS;
                 onSuccess.accept(state -> state.applyWrite(
                         value[0],

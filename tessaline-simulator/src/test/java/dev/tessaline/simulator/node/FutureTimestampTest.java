@@ -58,8 +58,7 @@ class FutureTimestampTest {
         sendReport(nowMillis - 1, "second");
 
         assertThat(readValue()).hasValue("third");
-        assertThat(Versions.getEventTimeMillis(readRecord().orElseThrow().version()))
-                .hasValue(nowMillis);
+        assertThat(readRecord().orElseThrow().getEventTimeMillis()).hasValue(nowMillis);
     }
 
     @ParameterizedTest
@@ -130,8 +129,7 @@ class FutureTimestampTest {
         sendReport(beforeMillis, "before");
         assertThat(readValue()).isEqualTo(written);
         assertThat(readRecord().stream())
-                .allMatch(
-                        record -> Versions.getEventTimeMillis(record.version()).isEmpty());
+                .allMatch(record -> record.getEventTimeMillis().isEmpty());
 
         sendReport(getTrueTimeMillis() + 10, "after");
         assertThat(readValue()).hasValue("after");
@@ -231,8 +229,7 @@ class FutureTimestampTest {
         sendReport(eventTimeMillis, "deleted");
 
         assertThat(readValue()).hasValue("restored");
-        assertThat(Versions.getEventTimeMillis(readRecord().orElseThrow().version()))
-                .hasValue(eventTimeMillis - 1000);
+        assertThat(readRecord().orElseThrow().getEventTimeMillis()).hasValue(eventTimeMillis - 1000);
         sendReport(getTrueTimeMillis() + 20, "later");
         assertThat(readValue()).hasValue("later");
     }

@@ -6,7 +6,6 @@ import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.RequestException;
-import dev.tessaline.core.replication.Versions;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.replication.protocol.RequestBatch;
 import dev.tessaline.core.store.Key;
@@ -73,7 +72,7 @@ class ReportTest {
         assertThat(List.of(restore(2000), restore(2000), restore(3000), restore(1000)))
                 .containsExactly(true, true, true, false);
 
-        assertThat(Versions.getEventTimeMillis(readRecord(third).version())).hasValue(3000);
+        assertThat(readRecord(third).getEventTimeMillis()).hasValue(3000);
         cluster.awaitResult(first.setNewer(KEY, deleteTimeMillis - 1, "before the delete"));
         assertThat(cluster.awaitResult(third.get(KEY))).isEqualTo("at3000");
         cluster.awaitResult(first.setNewer(KEY, deleteTimeMillis + 1, "after the delete"));
@@ -269,7 +268,7 @@ class ReportTest {
         }
 
         assertThat(cluster.awaitResult(third.get(KEY))).isEqualTo("offset 3");
-        assertThat(Versions.getEventTimeMillis(readRecord(third).version())).hasValue(restoredMillis + 3);
+        assertThat(readRecord(third).getEventTimeMillis()).hasValue(restoredMillis + 3);
     }
 
     private long sendExpiringReport(TestNode node) {

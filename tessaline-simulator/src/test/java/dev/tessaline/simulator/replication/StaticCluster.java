@@ -129,9 +129,7 @@ final class StaticCluster {
                     ranges,
                     this,
                     loadFence,
-                    new ReservationFence(
-                            process.getMetadataStore(),
-                            process.getControlLoop().environment().loop()),
+                    new ReservationFence(process.getMetadataStore()),
                     new RequestHealth());
             var replica = new Replica(context, environment, loop.dispatcher(), loop.store());
             coordinator = new Coordinator(context, environment, loop.transport(), loop.dispatcher(), replica);

@@ -91,7 +91,7 @@ public final class LocalCopy {
         this.publishedRanges = publishedRanges;
         this.bounds = new PurgeBoundsTable(metadata, this::getSalvagedRanges);
         this.salvagedRanges = PurgeBoundsTable.loadSalvagedRanges(metadata);
-        this.reservationFence = new ReservationFence(metadata, environment.loop());
+        this.reservationFence = new ReservationFence(metadata);
         this.cursors = new CursorTable(metadata);
         this.rangesWithLoadedCursors = cursors.getCoveredRanges();
         this.gaps = new ChangeLogGaps(metadata);

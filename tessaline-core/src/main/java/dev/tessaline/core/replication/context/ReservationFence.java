@@ -1,7 +1,6 @@
 package dev.tessaline.core.replication.context;
 
 import dev.tessaline.core.runtime.Completion;
-import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.wire.WireReader;
@@ -9,32 +8,29 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A durable upper bound on the timestamps that jobs have reserved far above the records of this node's keys. A job raises it on a
- * store quorum of the key, every query reply carries it, and the receiver of a transfer inherits it. A SET or DEL that would not exceed
- * it reads the reservations of its key. A value that is too high therefore costs a round trip, and changes no version.
+ * A durable upper bound on the timestamps that jobs of release 0.6.0 have reserved far above the records of this node's
+ * keys. Every query reply carries it, and the receiver of a transfer inherits it. Below feature level 5, a SET or DEL
+ * that would not exceed it reads the reservations of its key.
  *
  * <p>The control loop writes; any thread reads.
  */
 public final class ReservationFence {
-    /** The fence of a node that no job has reached. Only a higher one is sent, and jobs run from feature level 4. */
+    /** The fence of a node that no job has reached. Only a higher one is sent. */
     public static final long NONE = 0;
 
     private static final String KEY = "replication/v1/reservation-fence";
 
-    /** Limits a job to about one metadata write per second. Its timestamps are usually 3 s old, so the fence stays in the past. */
-    private static final long HEADROOM_MICROS = 1_000_000;
-
     private final MetadataStore metadata;
-    private final EventLoop controlLoop;
+
     private final List<Waiter> waiters = new ArrayList<>();
     private volatile long durableMicros;
     private boolean writing;
 
     private record Waiter(long minMicros, Completion onDurable) {}
 
-    public ReservationFence(MetadataStore metadata, EventLoop controlLoop) {
+    public ReservationFence(MetadataStore metadata) {
         this.metadata = metadata;
-        this.controlLoop = controlLoop;
+
         byte[] stored = metadata.load(KEY).get(KEY);
         this.durableMicros = stored == null ? NONE : new WireReader(stored).readVarLong();
     }
@@ -43,25 +39,16 @@ public final class ReservationFence {
         return durableMicros;
     }
 
-    /** Raises the fence to at least {@code reservedMicros}. Any thread may call it, and {@code onDurable} runs on {@code callerLoop}. */
-    public void coverReservation(long reservedMicros, EventLoop callerLoop, Completion onDurable) {
-        Completion onCallerLoop = failure -> callerLoop.execute(() -> onDurable.onComplete(failure));
-        controlLoop.execute(() -> addWaiter(reservedMicros, HEADROOM_MICROS, onCallerLoop));
-    }
-
     /** Raises the fence to that of a transfer's source. For the control loop. */
-    public void inheritFence(long sourceMicros, Completion onDurable) {
-        addWaiter(sourceMicros, 0, onDurable);
-    }
+    public void inheritFence(long minMicros, Completion onDurable) {
 
-    private void addWaiter(long minMicros, long headroomMicros, Completion onDurable) {
         if (minMicros <= durableMicros) {
             onDurable.onComplete(null);
             return;
         }
         waiters.add(new Waiter(minMicros, onDurable));
         if (!writing) {
-            writeFence(minMicros + headroomMicros);
+            writeFence(minMicros);
         }
     }
 

@@ -1,9 +1,10 @@
 package dev.tessaline.core.replication.protocol;
 
 import dev.tessaline.core.messaging.Message;
-import dev.tessaline.core.replication.context.ReservationFence;
 import dev.tessaline.core.store.PackedRecords;
 import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.wire.WireReader;
@@ -11,28 +12,40 @@ import dev.tessaline.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A reusable request to a replica. It is a message by itself at feature level 2, and an item of a {@link RequestBatch} since
- * level 3. Confined to one data loop.
+ * A reusable request to a replica. A scan is a message by itself, and any other request an item of a {@link
+ * RequestBatch}. Confined to one data loop.
  *
  * <pre>
- * query  roundId:8 key maxValueBytes:varint knownVersion?
- * store  roundId:8 key record sourceReplicatedRound:varint newReport:1 deadlineMillis:varint
- * fence  a store with the byte 2 for newReport, and the reserved timestamp for sourceReplicatedRound; since level 4
- * scan   roundId:8 firstToken:8 recordCount:varint
+ * query    roundId:8 key maxValueBytes:varint knownVersion?
+ * store    roundId:8 key record sourceReplicatedRound:varint {@link StoreKind}:1 deadlineMillis:varint
+ * prepare  a store of a placeholder, and then maxValueBytes:varint knownVersion?
+ * scan     roundId:8 firstToken:8 recordCount:varint
  * </pre>
  */
 public final class ReplicaRequest implements Message {
     public static final long NO_DEADLINE = 0;
 
-    /** Marks a confirmation. Releases before 0.6.0 take it for a new report whose deadline never passes. */
+    /** Marks a confirmation, which is otherwise a new report. */
     private static final long CONFIRMATION_DEADLINE = Long.MAX_VALUE;
 
     /** This many keys of the largest size fit in the reply to a scan. */
     public static final int MAX_SCAN_RECORD_COUNT = 2000;
 
-    private static final int FENCE_UPDATE_TAG = 2;
     private static final int OVERHEAD_BYTES = 48;
     private static final byte[] NO_BYTES = {};
+
+    /** What a store asks for. The ordinal is its encoding. */
+    public enum StoreKind {
+        RECORD,
+        /** The reply tells whether a later record supersedes the report. */
+        NEW_REPORT,
+        /** Sent by the jobs of release 0.6.0, and refused. */
+        FENCE_UPDATE,
+        /** Since feature level 5. */
+        PREPARE
+    }
+
+    private static final StoreKind[] STORE_KINDS = StoreKind.values();
 
     private final RequestKind kind;
     private RecordBuffer record;
@@ -42,9 +55,9 @@ public final class ReplicaRequest implements Message {
     private long knownTimestampMicros;
     private long knownWriteId;
     private long sourceReplicatedRound;
-    private boolean newReport;
+    private StoreKind storeKind = StoreKind.RECORD;
     private long deadlineMillis;
-    private long fenceMicros;
+
     private int recordCount;
 
     /** The received message that holds the value of a decoded store, which is copied only once, to storage. */
@@ -68,29 +81,31 @@ public final class ReplicaRequest implements Message {
     public void setKnownVersion(RecordBuffer known) {
         versionKnown = true;
         knownTimestampMicros = known.getTimestampMicros();
-        knownWriteId = combineWriteIdWithExpiry(known);
+        knownWriteId = computeIdentity(known);
     }
 
     /**
      * Prepares a store of {@code newRecord}.
      *
      * @param replicatedRound the {@code PurgeFence} round under which the record was read, or 0 if it was not read
-     * @param isNewReport whether the record is a report that follows no query
+     * @param isNewReport whether the record is a client's report
      * @param newDeadlineMillis the cluster time after which the record's expiry is too old to store, or {@link #NO_DEADLINE}
      */
     public void prepareStore(
             RecordBuffer newRecord, long replicatedRound, boolean isNewReport, long newDeadlineMillis) {
         record = newRecord;
         sourceReplicatedRound = replicatedRound;
-        newReport = isNewReport;
+        storeKind = isNewReport ? StoreKind.NEW_REPORT : StoreKind.RECORD;
         deadlineMillis = newDeadlineMillis;
-        fenceMicros = ReservationFence.NONE;
     }
 
-    /** Prepares a store that only raises the {@link ReservationFence} of the replicas of {@code key} to {@code reservedMicros}. */
-    public void prepareFenceUpdate(RecordBuffer key, long reservedMicros) {
-        prepareStore(key, 0, false, NO_DEADLINE);
-        fenceMicros = reservedMicros;
+    /** Makes this a prepare of {@code ballot} for {@code key}, in its own record. The limit is that of {@link #prepareQuery}. */
+    public void preparePromise(RecordBuffer key, Version ballot, int newMaxValueBytes) {
+        record.copyKey(key);
+        record.setRecord(VersionedValue.createPlaceholder(ballot));
+        prepareStore(record, 0, false, NO_DEADLINE);
+        prepareQuery(record, newMaxValueBytes);
+        storeKind = StoreKind.PREPARE;
     }
 
     /** Prepares the store of a report that was read under {@code replicatedRound}, whose reply tells whether it is superseded. */
@@ -136,19 +151,16 @@ public final class ReplicaRequest implements Message {
     public boolean matchesKnownVersion(RecordBuffer found) {
         return versionKnown
                 && found.getTimestampMicros() == knownTimestampMicros
-                && combineWriteIdWithExpiry(found) == knownWriteId;
+                && computeIdentity(found) == knownWriteId;
     }
 
     /**
-     * Returns whether the expiry of a store with a deadline follows from another time than {@code nowMillis}. The deadline is one
-     * tolerance after the coordinator's time.
-     *
-     * @param checksLead false while a coordinator may run 0.4.0, whose deadlines are later
+     * Returns whether the expiry of a store with a deadline follows from another time than {@code nowMillis}. The deadline
+     * is one tolerance after the coordinator's time.
      */
-    public boolean hasWrongExpiry(long nowMillis, boolean checksLead) {
+    public boolean hasWrongExpiry(long nowMillis) {
         return !isConfirmation()
-                && (deadlineMillis < nowMillis
-                        || (checksLead && deadlineMillis > nowMillis + 2 * ClusterClock.TOLERANCE.toMillis()));
+                && (deadlineMillis < nowMillis || deadlineMillis > nowMillis + 2 * ClusterClock.TOLERANCE.toMillis());
     }
 
     public long getSourceReplicatedRound() {
@@ -156,16 +168,20 @@ public final class ReplicaRequest implements Message {
     }
 
     public boolean isNewReport() {
-        return newReport;
+        return storeKind == StoreKind.NEW_REPORT;
     }
 
     public boolean isConfirmation() {
         return deadlineMillis == CONFIRMATION_DEADLINE;
     }
 
-    /** Returns the timestamp of a fence update, or {@link ReservationFence#NONE} for the store of a record. */
-    public long getFenceMicros() {
-        return fenceMicros;
+    public StoreKind getStoreKind() {
+        return storeKind;
+    }
+
+    /** Returns whether this store is a prepare, which its replica then answers like a query. */
+    public boolean isPrepare() {
+        return storeKind == StoreKind.PREPARE;
     }
 
     public long getDeadlineMillis() {
@@ -179,7 +195,10 @@ public final class ReplicaRequest implements Message {
     /** Returns the bytes that this request and its reply are expected to take. */
     public int estimateTransferBytes() {
         int valueBytes = kind == RequestKind.STORE ? record.getValueLength() : versionKnown ? 0 : maxValueBytes;
-        return OVERHEAD_BYTES + record.getKeyLength() + valueBytes;
+        return OVERHEAD_BYTES
+                + record.getKeyLength()
+                + valueBytes
+                + (kind == RequestKind.STORE ? record.getExtension().estimateSizeBytes() : 0);
     }
 
     /** Appends the record of this store to {@code records}. A decoded store needs its message for that. */
@@ -203,8 +222,9 @@ public final class ReplicaRequest implements Message {
         if (kind == RequestKind.STORE) {
             copy.record.copyRecord(record);
         }
-        copy.prepareStore(copy.record, sourceReplicatedRound, newReport, deadlineMillis);
-        copy.fenceMicros = fenceMicros;
+        copy.sourceReplicatedRound = sourceReplicatedRound;
+        copy.storeKind = storeKind;
+        copy.deadlineMillis = deadlineMillis;
         copy.roundId = roundId;
         copy.maxValueBytes = maxValueBytes;
         copy.versionKnown = versionKnown;
@@ -225,24 +245,17 @@ public final class ReplicaRequest implements Message {
         switch (kind) {
             case QUERY -> {
                 RecordCodec.writeKey(writer, record);
-                writer.writeVarInt(maxValueBytes);
-                writer.writeBoolean(versionKnown);
-                if (versionKnown) {
-                    writer.writeLong(knownTimestampMicros);
-                    writer.writeLong(knownWriteId);
-                }
+                encodeQueryLimits(writer);
             }
             case STORE -> {
                 RecordCodec.writeKey(writer, record);
                 RecordCodec.writeRecord(writer, record);
-                if (fenceMicros == ReservationFence.NONE) {
-                    writer.writeVarLong(sourceReplicatedRound);
-                    writer.writeBoolean(newReport);
-                } else {
-                    writer.writeVarLong(fenceMicros);
-                    writer.writeByte(FENCE_UPDATE_TAG);
-                }
+                writer.writeVarLong(sourceReplicatedRound);
+                writer.writeEnum(storeKind);
                 writer.writeVarLong(deadlineMillis);
+                if (isPrepare()) {
+                    encodeQueryLimits(writer);
+                }
             }
             case SCAN -> {
                 writer.writeLong(getToken());
@@ -257,33 +270,48 @@ public final class ReplicaRequest implements Message {
         switch (kind) {
             case QUERY -> {
                 RecordCodec.readKey(reader, record);
-                maxValueBytes = reader.readVarInt();
-                versionKnown = reader.readBoolean();
-                if (versionKnown) {
-                    knownTimestampMicros = reader.readLong();
-                    knownWriteId = reader.readLong();
-                }
+                decodeQueryLimits(reader);
             }
             case STORE -> {
                 RecordCodec.readKey(reader, record);
                 valueOffset = RecordCodec.readHeader(reader, record);
                 valueSource = reader.getBuffer();
-                long micros = reader.readVarLong();
-                int tag = reader.readByte();
-                prepareStore(record, micros, tag != 0, reader.readVarLong());
-                if (tag == FENCE_UPDATE_TAG) {
-                    prepareFenceUpdate(record, micros);
+                sourceReplicatedRound = reader.readVarLong();
+                storeKind = reader.readEnum(STORE_KINDS);
+                deadlineMillis = reader.readVarLong();
+                if (isPrepare()) {
+                    decodeQueryLimits(reader);
                 }
             }
             case SCAN -> prepareScan(reader.readLong(), reader.readVarInt(MAX_SCAN_RECORD_COUNT));
         }
     }
 
-    private static long combineWriteIdWithExpiry(RecordBuffer record) {
-        return record.getExpiresAtMillis() == VersionedValue.NO_EXPIRY
+    private void encodeQueryLimits(WireWriter writer) {
+        writer.writeVarInt(maxValueBytes);
+        writer.writeBoolean(versionKnown);
+        if (versionKnown) {
+            writer.writeLong(knownTimestampMicros);
+            writer.writeLong(knownWriteId);
+        }
+    }
+
+    private void decodeQueryLimits(WireReader reader) {
+        maxValueBytes = reader.readVarInt();
+        versionKnown = reader.readBoolean();
+        if (versionKnown) {
+            knownTimestampMicros = reader.readLong();
+            knownWriteId = reader.readLong();
+        }
+    }
+
+    /** Returns a number that, with the timestamp, identifies the write, the expiry and the promise of {@code record}. */
+    private static long computeIdentity(RecordBuffer record) {
+        long writeId = record.getExpiresAtMillis() == VersionedValue.NO_EXPIRY
                 ? record.getWriteId()
                 : record.getVersion()
                         .combineWithExpiry(record.getExpiresAtMillis())
                         .writeId();
+        return RecordHeader.addPromise(writeId, record.getPromise());
     }
 }

@@ -5,6 +5,7 @@ import dev.tessaline.core.replication.context.ReservationFence;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.wire.WireReader;
@@ -13,15 +14,16 @@ import java.util.List;
 
 /**
  * A reusable answer of a replica, with the range state under which it ran the request. It is valid only during the call that
- * receives it. As a message by itself, it answers a request that was one. Confined to one data loop.
+ * receives it. As a message by itself, it answers a scan. Confined to one data loop.
  *
  * <pre>
- * message     roundId:8 stateLength:varint state body (timeMillis:varint fenceMicros:varint?)?
+ * message     roundId:8 stateLength:varint state body timeMillis:varint?
  * body        {@link ReplyStatus}, and then for
  * FOUND       replicatedRound:varint purgedRound:varint record?
  * MATCHED     replicatedRound:varint purgedRound:varint
  * TOO_LARGE   valueLength:varint
  * SUPERSEDED  timestampMicros:8 writeId:8
+ * OUTBID      promise:16
  * SCANNED     lastToken:8 headers
  * NOT_OWNER   targets
  * </pre>
@@ -95,6 +97,11 @@ public final class Reply implements Message {
         return record;
     }
 
+    /** Returns the promise that has outbid a store. It is that of {@link #getRecord}. */
+    public Version getPromise() {
+        return record.getPromise();
+    }
+
     public long getReplicatedRound() {
         return status.isQueryResult() ? replicatedRound : 0;
     }
@@ -125,12 +132,8 @@ public final class Reply implements Message {
         writer.writeLong(roundId);
         writer.writeBytes(state.bytes());
         encodeBody(writer);
-        boolean hasFence = getFenceMicros() != ReservationFence.NONE;
-        if (timeMillis != ClusterClock.NO_PEER_TIME || hasFence) {
+        if (timeMillis != ClusterClock.NO_PEER_TIME) {
             writer.writeVarLong(timeMillis);
-        }
-        if (hasFence) {
-            writer.writeVarLong(fenceMicros);
         }
     }
 
@@ -138,7 +141,6 @@ public final class Reply implements Message {
     public void decode(WireReader reader, StateCache states) {
         decodeBody(reader.readLong(), states.decodeState(reader), reader);
         timeMillis = reader.getRemainingBytes() > 0 ? reader.readVarLong() : ClusterClock.NO_PEER_TIME;
-        fenceMicros = reader.getRemainingBytes() > 0 ? reader.readVarLong() : ReservationFence.NONE;
     }
 
     void encodeBody(WireWriter writer) {
@@ -156,6 +158,7 @@ public final class Reply implements Message {
             }
             case TOO_LARGE -> writer.writeVarInt(record.getValueLength());
             case SUPERSEDED -> record.getVersion().encode(writer);
+            case OUTBID -> getPromise().encode(writer);
             case SCANNED -> {
                 writer.writeLong(scanned.lastToken);
                 writer.writeList(scanned.headers);
@@ -181,6 +184,7 @@ public final class Reply implements Message {
             case TOO_LARGE ->
                 record.setHeader(0, 0, VersionedValue.NO_EXPIRY, reader.readVarInt(VersionedValue.MAX_VALUE_BYTES));
             case SUPERSEDED -> record.setHeader(reader.readLong(), reader.readLong(), VersionedValue.NO_EXPIRY, 0);
+            case OUTBID -> record.setRecord(VersionedValue.createPlaceholder(Version.decode(reader)));
             case SCANNED ->
                 scanned = new ScannedRange(reader.readLong(), reader.readList(item -> item.read(RecordHeader::decode)));
             case NOT_OWNER -> targets = reader.readList(NodeId::decode);

@@ -7,7 +7,7 @@ import dev.tessaline.core.wire.WireWriter;
 public enum ReplyStatus {
     /** Answers a query with the key's record, if it has one. */
     FOUND(0, true),
-    /** Short for {@link #FOUND} with the value that the query named as known. */
+    /** Short for {@link #FOUND} with the value and the promise that the query named as known. */
     MATCHED(4, true),
     /** The value is larger than the query allowed. */
     TOO_LARGE(5, false),
@@ -26,15 +26,18 @@ public enum ReplyStatus {
     DEADLINE_PASSED(ReplyStatus.SHARED_TAG, false),
     /** The query or scan was refused because a restore has yet to load its range. */
     NOT_RESTORED(ReplyStatus.SHARED_TAG, false),
-    /** The range state or the purge bounds changed while the request ran, so it must be repeated. Since level 3. */
+    /** The range state or the purge bounds changed while the request ran, so it must be repeated. */
     STATE_CHANGED(ReplyStatus.SHARED_TAG, false),
-    /** The request needs the disk, and its reply follows after its batch is acknowledged. Since level 3. */
-    DEFERRED(ReplyStatus.SHARED_TAG, false);
+    /** The request needs the disk, and its reply follows after its batch is acknowledged. */
+    DEFERRED(ReplyStatus.SHARED_TAG, false),
+
+    /** The store is on disk, but the key's promise is higher, so the reply is no vote. Since feature level 5. */
+    OUTBID(ReplyStatus.SHARED_TAG, false);
 
     private static final int SHARED_TAG = 1;
     private static final ReplyStatus[] BY_TAG = {FOUND, STORED, SCANNED, NOT_OWNER, MATCHED, TOO_LARGE, SUPERSEDED};
     private static final ReplyStatus[] BY_CODE = {
-        STORED, BELOW_PURGED_ROUND, STORAGE_FAILED, DEADLINE_PASSED, NOT_RESTORED, STATE_CHANGED, DEFERRED
+        STORED, BELOW_PURGED_ROUND, STORAGE_FAILED, DEADLINE_PASSED, NOT_RESTORED, STATE_CHANGED, DEFERRED, OUTBID
     };
 
     private final int tag;

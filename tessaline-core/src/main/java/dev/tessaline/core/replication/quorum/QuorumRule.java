@@ -34,7 +34,12 @@ public final class QuorumRule {
 
     /** Returns whether two racks with consistent owners store the version. This suffices for a read's write-back. */
     public static boolean hasStoreQuorum(List<ReplicaReply> replies) {
-        return findOwnerPair(replies, true) != null;
+        return findStoreQuorum(replies) != null;
+    }
+
+    /** Returns the owners of {@link #hasStoreQuorum}, or null. */
+    static @Nullable OwnerPair findStoreQuorum(List<ReplicaReply> replies) {
+        return findOwnerPair(replies, true);
     }
 
     /**

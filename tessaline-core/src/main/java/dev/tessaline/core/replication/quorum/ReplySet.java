@@ -20,7 +20,7 @@ public final class ReplySet {
     private final int latestIndex;
     private final RangeDescriptor descriptor;
     private final @Nullable QueryQuorum queryQuorum;
-    private final boolean storeQuorum;
+    private final @Nullable QueryQuorum storeQuorum;
     private final boolean awaitingRestore;
     private final boolean pendingNode;
     private final int refusalCount;
@@ -46,15 +46,8 @@ public final class ReplySet {
         this.latestIndex = latestIndex;
         descriptor = QuorumRule.mergeDescriptors(replies);
         QuorumRule.OwnerPair pair = QuorumRule.findQueryQuorum(replies);
-        queryQuorum = pair == null
-                ? null
-                : new QueryQuorum(
-                        pair,
-                        findIndex(pair.first().node()),
-                        findIndex(pair.second().node()),
-                        pair.first().getDescriptor().merge(pair.second().getDescriptor()),
-                        pair.hasPendingNode());
-        storeQuorum = pair != null && QuorumRule.hasStoreQuorum(replies);
+        queryQuorum = createQuorum(pair);
+        storeQuorum = pair == null ? null : createQuorum(QuorumRule.findStoreQuorum(replies));
         awaitingRestore = QuorumRule.isAwaitingRestore(replies);
         pendingNode = descriptor.entries().stream().anyMatch(entry -> entry.pending() != null);
         refusalCount = (int)
@@ -90,6 +83,11 @@ public final class ReplySet {
     }
 
     public boolean hasStoreQuorum() {
+        return storeQuorum != null;
+    }
+
+    /** Returns two consistent votes whose racks store the request, pending nodes included. */
+    public @Nullable QueryQuorum getStoreQuorum() {
         return storeQuorum;
     }
 
@@ -130,6 +128,17 @@ public final class ReplySet {
 
     public boolean hasUsableVote(int rack) {
         return replies.stream().anyMatch(reply -> reply.rack() == rack && reply.isVote() && isUsable(reply));
+    }
+
+    private @Nullable QueryQuorum createQuorum(QuorumRule.@Nullable OwnerPair pair) {
+        return pair == null
+                ? null
+                : new QueryQuorum(
+                        pair,
+                        findIndex(pair.first().node()),
+                        findIndex(pair.second().node()),
+                        pair.first().getDescriptor().merge(pair.second().getDescriptor()),
+                        pair.hasPendingNode());
     }
 
     private boolean isUsable(ReplicaReply reply) {

@@ -45,16 +45,30 @@ final class QueryServer {
             }
             ReplicaRequest query = batch.getRequest(index);
             reusedAttempt.begin(query, ranges);
-            ReplyStatus status = findRefusal(reusedAttempt);
-            if (status == null) {
-                status = readFromMemory(query);
-            }
-            if (status == ReplyStatus.DEFERRED) {
-                status = readFromDisk(query.copy(), deadlineNanos, receiver);
-            }
-            replies.addReply(reusedAttempt, status, receiver);
+            replies.addReply(reusedAttempt, readRecord(query, reusedAttempt, deadlineNanos, receiver), receiver);
         }
         receiver.finishReplies(RequestKind.QUERY, batch.getEndPosition());
+    }
+
+    /**
+     * Reads the record that a query or a prepare asks for into the next reply, and returns the status of that. After
+     * DEFERRED, another reply follows under the state of {@code attempt}.
+     */
+    ReplyStatus readRecord(
+            ReplicaRequest query, ReplyBuilder.Attempt attempt, long deadlineNanos, ReplyReceiver receiver) {
+        ReplyStatus status = findRefusal(attempt);
+        if (status == null) {
+            status = readFromMemory(query);
+        }
+        if (status == ReplyStatus.DEFERRED) {
+            ReplicaRequest copy = query.copy();
+            store.read(
+                    copy.getRecord(),
+                    getFirstReadBytes(copy),
+                    deadlineNanos,
+                    new DiskRead(copy, attempt, deadlineNanos, receiver));
+        }
+        return status;
     }
 
     private void prefetchQueries(RequestBatch batch, int firstIndex, int count, ReplyReceiver receiver) {
@@ -88,16 +102,6 @@ final class QueryServer {
         return complete ? selectStatus(query, found, replicatedRound) : ReplyStatus.DEFERRED;
     }
 
-    /** Starts the query again as an attempt of its own, and returns the status for the batch's reply. */
-    private ReplyStatus readFromDisk(ReplicaRequest query, long deadlineNanos, ReplyReceiver receiver) {
-        var read = new DiskRead(query, deadlineNanos, receiver);
-        if (findRefusal(read) != null) {
-            return ReplyStatus.STATE_CHANGED;
-        }
-        store.read(query.getRecord(), getFirstReadBytes(query), deadlineNanos, read);
-        return ReplyStatus.DEFERRED;
-    }
-
     private static int getFirstReadBytes(ReplicaRequest query) {
         return query.isVersionKnown() ? 0 : query.getMaxValueBytes();
     }
@@ -129,11 +133,11 @@ final class QueryServer {
         private final long replicatedRound;
         private boolean valueRequested;
 
-        DiskRead(ReplicaRequest query, long deadlineNanos, ReplyReceiver receiver) {
+        DiskRead(ReplicaRequest query, ReplyBuilder.Attempt attempt, long deadlineNanos, ReplyReceiver receiver) {
             this.query = query;
             this.deadlineNanos = deadlineNanos;
             this.receiver = receiver;
-            begin(query, ranges);
+            continueAttempt(attempt);
             replicatedRound = purgeFence.getReplicatedRound(token);
         }
 

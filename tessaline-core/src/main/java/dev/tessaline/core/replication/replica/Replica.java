@@ -7,7 +7,6 @@ import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.protocol.Reply;
 import dev.tessaline.core.replication.protocol.ReplyBatch;
 import dev.tessaline.core.replication.protocol.ReplyReceiver;
-import dev.tessaline.core.replication.protocol.ReplyStatus;
 import dev.tessaline.core.replication.protocol.RequestBatch;
 import dev.tessaline.core.replication.protocol.RequestKind;
 import dev.tessaline.core.replication.protocol.StateCache;
@@ -38,7 +37,7 @@ public final class Replica {
         this.clock = environment.clock();
         replies = new ReplyBuilder(context, environment.metrics());
         queries = new QueryServer(context, store, replies);
-        stores = new StoreServer(context, environment, store, replies);
+        stores = new StoreServer(context, environment, store, replies, queries);
         scans = new ScanServer(context, store, replies);
         registerHandlers(dispatcher, new RequestBatch(RequestKind.QUERY));
         registerHandlers(dispatcher, new RequestBatch(RequestKind.STORE));
@@ -74,18 +73,10 @@ public final class Replica {
             serveBatch(batch, new BatchReplySender(sender, context.clusterClock(), replyBatch));
             batch.releaseMessage();
         });
-        dispatcher.register(batch.getKind().getMessageType(), (sender, payload) -> {
-            batch.setHeader(
-                    ReplyReceiver.NO_POSITION,
-                    context.settings().requestTimeout().toNanos());
-            batch.decodeRequests(payload, 1);
-            serveBatch(batch, new SingleReplySender(sender, context.clusterClock()));
-            batch.releaseMessage();
-        });
     }
 
     private record BatchReplySender(Sender coordinator, ClusterClock clock, ReplyBatch batch) implements ReplyReceiver {
-        /** Only the values that queries find can make a batch this large. */
+        /** Only the values that queries and prepares find can make a batch this large. */
         private static final int MAX_BATCH_BYTES = 192 << 10;
 
         @Override
@@ -103,18 +94,13 @@ public final class Replica {
         }
     }
 
-    /** Answers a request that was a message by itself, with the statuses of feature level 2. */
+    /** Answers a scan. */
     private record SingleReplySender(Sender coordinator, ClusterClock clock) implements ReplyReceiver {
         @Override
         public void addReply(Reply reply) {
-            if (reply.getStatus() == ReplyStatus.STATE_CHANGED) {
-                reply.prepare(reply.getRoundId(), reply.getState(), ReplyStatus.STORAGE_FAILED);
-            }
-            if (reply.getStatus() != ReplyStatus.DEFERRED) {
-                reply.setTimeMillis(clock.getAdvertisedTimeMillis());
-                coordinator.reply(reply);
-                reply.setTimeMillis(ClusterClock.NO_PEER_TIME);
-            }
+            reply.setTimeMillis(clock.getAdvertisedTimeMillis());
+            coordinator.reply(reply);
+            reply.setTimeMillis(ClusterClock.NO_PEER_TIME);
         }
 
         @Override

@@ -41,6 +41,14 @@ final class ReplyBuilder {
             snapshot = ranges.getSnapshot();
             state = snapshot.get(token);
         }
+
+        /** Continues the execution of {@code other}, which may then be reused. */
+        final void continueAttempt(Attempt other) {
+            roundId = other.roundId;
+            token = other.token;
+            snapshot = other.snapshot;
+            state = other.state;
+        }
     }
 
     ReplyBuilder(ReplicationContext context, Metrics metrics) {

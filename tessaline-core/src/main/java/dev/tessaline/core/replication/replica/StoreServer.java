@@ -1,12 +1,10 @@
 package dev.tessaline.core.replication.replica;
 
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.replication.context.RecentReports;
 import dev.tessaline.core.replication.context.ReplicationContext;
 import dev.tessaline.core.replication.context.RequestHealth;
-import dev.tessaline.core.replication.context.ReservationFence;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.protocol.ReplyReceiver;
 import dev.tessaline.core.replication.protocol.ReplyStatus;
@@ -15,11 +13,11 @@ import dev.tessaline.core.replication.protocol.RequestKind;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Environment;
-import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.store.PackedRecords;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.RecordStore;
 import dev.tessaline.core.store.StorageException;
+import dev.tessaline.core.store.Version;
 import dev.tessaline.core.time.ClusterClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -37,9 +35,10 @@ final class StoreServer {
     private final StorageException queueFullError = StorageException.createQueueFullError();
     private final ReplicationContext context;
     private final Clock clock;
-    private final EventLoop loop;
+
     private final RecordStore store;
     private final ReplyBuilder replies;
+    private final QueryServer queries;
     private final ArrayDeque<Commit> spareCommits = new ArrayDeque<>();
     private final long[] tokens = new long[RequestBatch.MAX_REQUEST_COUNT];
     private final long[] roundIds = new long[RequestBatch.MAX_REQUEST_COUNT];
@@ -47,7 +46,7 @@ final class StoreServer {
 
     /** One store of a batch. */
     private static final class StoreAttempt extends ReplyBuilder.Attempt {
-        /** The key and header, if the reply depends on the replica's record. */
+        /** The key and header. */
         private final RecordBuffer received = new RecordBuffer();
 
         /** STORED if the record is written; otherwise the refusal. */
@@ -55,20 +54,25 @@ final class StoreServer {
 
         private boolean newReport;
         private boolean confirmation;
-        private long fenceMicros;
 
-        /** The reply to a new report names a later record. A store below the purged round needs no write if the replica has it. */
+        /** The request of a prepare that is answered like a query. */
+        private @Nullable ReplicaRequest prepare;
+
+        /** Every vote depends on the key's promise. A store below the purged round needs no write if the replica has it. */
         boolean needsPresentRecord() {
-            return status == ReplyStatus.BELOW_PURGED_ROUND || (newReport && status == ReplyStatus.STORED);
+            return status == ReplyStatus.STORED
+                    || (status == ReplyStatus.BELOW_PURGED_ROUND && !received.isPlaceholder());
         }
 
+        /** {@code present} was read after the store was durable, so either a prepare has seen the store, or it shows here. */
         ReplyStatus selectStatus(RecordBuffer present, RecentReports recentReports) {
-            // A record that a client may get must keep its report history, whereas a superseded new report is just
-            // ignored.
-            if (status == ReplyStatus.BELOW_PURGED_ROUND
-                    && (received.needsValueComparison(present)
-                            || (newReport ? received.supersedes(present) : received.changes(present)))) {
+            if (status == ReplyStatus.BELOW_PURGED_ROUND && !isRedundant(present)) {
                 return status;
+            }
+            Version promise = present.getPromise();
+            if (!promise.isNone()
+                    && promise.outbids(received.isPlaceholder() ? received.getPromise() : received.getVersion())) {
+                return ReplyStatus.OUTBID;
             }
             if (!newReport || present.isAbsent()) {
                 return ReplyStatus.STORED;
@@ -81,14 +85,34 @@ final class StoreServer {
                     ? ReplyStatus.STORED
                     : ReplyStatus.SUPERSEDED;
         }
+
+        /**
+         * Returns whether {@code present} answers for a store that was not admitted. A later record may follow a purge that
+         * erased a promise, unless the key has a report history, and so was never purged since it held a report.
+         */
+        private boolean isRedundant(RecordBuffer present) {
+            if (received.supersedes(present) || received.needsValueComparison(present)) {
+                return false;
+            }
+            return present.supersedes(received)
+                    ? newReport && present.getVersion().hasReportHistory()
+                    : present.getVersion().hasReportHistory()
+                            || !received.getVersion().hasReportHistory();
+        }
     }
 
-    StoreServer(ReplicationContext context, Environment environment, RecordStore store, ReplyBuilder replies) {
+    StoreServer(
+            ReplicationContext context,
+            Environment environment,
+            RecordStore store,
+            ReplyBuilder replies,
+            QueryServer queries) {
         this.context = context;
         this.clock = environment.clock();
-        this.loop = environment.loop();
+
         this.store = store;
         this.replies = replies;
+        this.queries = queries;
     }
 
     void serveBatch(RequestBatch batch, long nowNanos, ReplyReceiver receiver) {
@@ -143,22 +167,15 @@ final class StoreServer {
             attempt.begin(request, context.ranges());
             attempt.newReport = request.isNewReport();
             attempt.confirmation = request.isConfirmation();
-            attempt.fenceMicros = request.getFenceMicros();
-            if (attempt.fenceMicros != ReservationFence.NONE) {
-                attempt.status = attempt.state.acceptsStores() ? ReplyStatus.STORED : ReplyStatus.NOT_OWNER;
-                return;
-            }
+
             attempt.status = attempt.state.acceptsStores() ? admitStore(request) : ReplyStatus.NOT_OWNER;
             if (copiesRecord && (attempt.status == ReplyStatus.STORED || keepsDuringCatchUp(request, attempt.state))) {
                 request.addRecordTo(records);
             }
-            if (attempt.needsPresentRecord()) {
-                attempt.received.copyKey(record);
-                attempt.received.setHeader(
-                        record.getTimestampMicros(),
-                        record.getWriteId(),
-                        record.getExpiresAtMillis(),
-                        record.getValueLength());
+            attempt.received.copyKey(record);
+            attempt.received.copyHeader(record);
+            if (request.isPrepare() && attempt.state.acceptsQueries()) {
+                attempt.prepare = request.copy();
             }
         }
 
@@ -172,16 +189,18 @@ final class StoreServer {
         }
 
         private ReplyStatus admitStore(ReplicaRequest request) {
-            long timestampMicros = request.getRecord().getTimestampMicros();
-            if (context.loadFence().refusesWrite(request.getToken(), timestampMicros)) {
+            RecordBuffer record = request.getRecord();
+            if (request.getStoreKind() == ReplicaRequest.StoreKind.FENCE_UPDATE
+                    || context.loadFence().refusesWrite(request.getToken(), record.getTimestampMicros())) {
                 return ReplyStatus.STORAGE_FAILED;
             }
             if (request.getDeadlineMillis() != ReplicaRequest.NO_DEADLINE
-                    && request.hasWrongExpiry(
-                            getAdvertisedTimeMillis(), context.localProcess().isActive(FeatureLevel.LEVEL_3))) {
+                    && request.hasWrongExpiry(getAdvertisedTimeMillis())) {
                 return ReplyStatus.DEADLINE_PASSED;
             }
             long purgedRound = context.purgeFence().getPurgedRound(request.getToken());
+            long timestampMicros =
+                    request.isPrepare() ? record.getPromise().timestampMicros() : record.getTimestampMicros();
             return timestampMicros > purgedRound || request.getSourceReplicatedRound() >= purgedRound
                     ? ReplyStatus.STORED
                     : ReplyStatus.BELOW_PURGED_ROUND;
@@ -210,13 +229,16 @@ final class StoreServer {
             for (int index = 0; index < count; index++) {
                 StoreAttempt attempt = attempts.get(index);
                 ReplyStatus status = attempt.status;
+                ReplicaRequest prepare = attempt.prepare;
+                if (prepare != null) {
+                    attempt.prepare = null;
+                }
                 if (failure != null && status == ReplyStatus.STORED) {
                     status = replies.countStorageFailure();
+                } else if (prepare != null && status == ReplyStatus.STORED) {
+                    status = queries.readRecord(prepare, attempt, deadlineNanos, destination);
                 } else if (attempt.needsPresentRecord()) {
                     status = compareWithPresentRecord(index, destination);
-                } else if (status == ReplyStatus.STORED
-                        && attempt.fenceMicros > context.reservationFence().getMicros()) {
-                    status = raiseFence(index, destination);
                 }
                 replies.addReply(attempt, status, destination);
             }
@@ -227,17 +249,6 @@ final class StoreServer {
                 spareBytes += records.getCapacityBytes();
                 spareCommits.push(this);
             }
-        }
-
-        /** The reply follows the fence's durability, and names a changed range state. So no later transfer misses an acknowledged fence. */
-        private ReplyStatus raiseFence(int index, ReplyReceiver destination) {
-            StoreAttempt attempt = attempts.set(index, new StoreAttempt());
-            context.reservationFence().coverReservation(attempt.fenceMicros, loop, failure -> {
-                replies.addReply(
-                        attempt, failure == null ? ReplyStatus.STORED : replies.countStorageFailure(), destination);
-                destination.finishReplies(RequestKind.STORE, ReplyReceiver.NO_POSITION);
-            });
-            return ReplyStatus.DEFERRED;
         }
 
         private void prefetchPresentRecords() {

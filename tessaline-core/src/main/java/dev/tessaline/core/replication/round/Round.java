@@ -146,8 +146,13 @@ public abstract class Round {
         request.prepareQuery(table.getEmptyRecord(), 0);
     }
 
-    protected final boolean wasRetried() {
+    final boolean wasRetried() {
         return retryCount > 0;
+    }
+
+    /** A single refusal ends a round only after the other replicas have had the hedge delay to form a quorum. */
+    protected final boolean hasLostQuorum(int refusalCount) {
+        return refusalCount > (wasRetried() ? 0 : 1);
     }
 
     /** Returns when {@link #handleTimer} should run next. */
@@ -346,11 +351,11 @@ public abstract class Round {
         cancelRequest(contact);
         contact.sentNanos = table.getTimeNanos();
         contact.awaitingReply = true;
-        if (table.isBatched(contact.peer, request.getKind())) {
+        if (request.getKind() != RequestKind.SCAN) {
             contact.delayed = delayed;
             contact.position = getQueue(contact).add(request, deadlineNanos, delayed);
         } else {
-            table.sendUnbatched(contact.peer, request);
+            table.sendScan(contact.peer, request);
         }
     }
 

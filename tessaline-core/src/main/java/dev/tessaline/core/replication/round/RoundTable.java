@@ -121,6 +121,10 @@ public final class RoundTable {
         return router;
     }
 
+    public long getHedgeDelayNanos() {
+        return hedges.getDelayNanos();
+    }
+
     HedgePolicy getHedges() {
         return hedges;
     }
@@ -160,13 +164,7 @@ public final class RoundTable {
         rounds.remove(roundId);
     }
 
-    /** Below feature level 3, peers may run a release that reads no batches. */
-    boolean isBatched(Peer peer, RequestKind kind) {
-        return kind != RequestKind.SCAN
-                && (peer.isLocal() || context.localProcess().isActive(FeatureLevel.LEVEL_3));
-    }
-
-    void sendUnbatched(Peer peer, ReplicaRequest request) {
+    void sendScan(Peer peer, ReplicaRequest request) {
         if (peer.isLocal()) {
             ReplicaRequest scan = request.copy();
             loop.execute(() -> localReplica.serveScan(scan, createLocalReceiver()));

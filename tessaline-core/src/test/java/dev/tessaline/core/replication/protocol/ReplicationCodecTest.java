@@ -26,12 +26,21 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The samples are written field by field from the documented layouts, which release 0.4.0 uses too. */
+/** The samples are written field by field from the documented layouts, which release 0.6.0 uses too for all but proposals. */
 class ReplicationCodecTest {
     private static final String ROUND_ID = "00000000000000ff";
     private static final String KEY = "0000000000000005" + "02" + "6b31";
     private static final String VERSION = "0000000000000007" + "fffffffffffffff7";
     private static final String RECORD = VERSION + "04" + "010203" + "63";
+    private static final String EXTENSION_CODE = "83808004";
+    private static final String PREPARE = ROUND_ID + KEY + "00".repeat(16) + EXTENSION_CODE + "01" + VERSION + "00"
+            + "00" + "03" + "00" + "64" + "00";
+
+    /** A promise, a write info with an event time, and a history of one change with a request id. */
+    private static final String PROPOSAL =
+            VERSION + EXTENSION_CODE + "07" + VERSION + ("03" + "01" + ROUND_ID + "02" + "05")
+                    + ("01" + "00" + ROUND_ID + "01" + VERSION + "2a" + "0d" + "00".repeat(8)) + "04" + "010203" + "63";
+
     private static final ReplicaState STATE = new ReplicaState(
             Role.OWNER,
             true,
@@ -55,6 +64,7 @@ class ReplicationCodecTest {
                 new Sample(
                         ROUND_ID + KEY + VERSION + "00" + "05" + "00" + "00",
                         reader -> decodeRequest(RequestKind.STORE, reader)),
+                new Sample(PREPARE, reader -> decodeRequest(RequestKind.STORE, reader)),
                 new Sample(ROUND_ID + "8000000000000000" + "0a", reader -> decodeRequest(RequestKind.SCAN, reader)),
                 new Sample("09" + "64" + "02" + (ROUND_ID + KEY + "00" + "00").repeat(2), reader -> {
                     var batch = new RequestBatch(RequestKind.QUERY);
@@ -67,6 +77,8 @@ class ReplicationCodecTest {
                         "04" + "0908",
                         "05" + "e807",
                         "06" + VERSION,
+                        "01" + "07" + VERSION,
+                        "00" + "0400" + "01" + PROPOSAL,
                         "01" + "01",
                         "03" + "01" + "0000000000000008",
                         "02" + "0000000000000006" + "01" + KEY + VERSION + "00" + "63")
@@ -121,19 +133,34 @@ class ReplicationCodecTest {
     }
 
     @Test
-    void aReplyCarriesTheFenceOfItsReplica() {
-        String hex = ROUND_ID + encodeState() + "04" + "0908" + "00" + "e807";
-        Reply reply = decodeReply(createReader(hex));
-        assertThat(reply.getFenceMicros()).isEqualTo(1000);
-        assertThat(HexFormat.of().formatHex(reply.toBytes())).isEqualTo(hex);
+    void aBatchCarriesTheFenceOfItsReplica() {
+        String hex = "02" + "e807" + "09" + "00" + "01" + ROUND_ID + "00" + encodeState() + "04" + "0908";
+        List<Long> fences = new ArrayList<>();
+        ReplyBatch.decode(createReader(hex), states, new Reply(), new long[1], new ReplyReceiver() {
+            @Override
+            public void addReply(Reply reply) {
+                fences.add(reply.getFenceMicros());
+            }
+
+            @Override
+            public void finishReplies(RequestKind kind, long acknowledgedPosition) {}
+        });
+        assertThat(fences).containsExactly(1000L);
+    }
+
+    @Test
+    void aPrepareIsTheStoreOfAPlaceholderAndAQuery() {
+        var prepare = new ReplicaRequest(RequestKind.STORE, new RecordBuffer());
+        prepare.setRoundId(255);
+        prepare.preparePromise(RecordBuffer.of(new Key(5, new byte[] {'k', '1'}), null), new Version(7, -9), 100);
+        assertThat(HexFormat.of().formatHex(prepare.copy().toBytes())).isEqualTo(PREPARE);
     }
 
     @Test
     void aFenceUpdateIsAStoreWithItsOwnTag() {
         String hex = ROUND_ID + KEY + RECORD + "05" + "02" + "00";
         ReplicaRequest update = decodeRequest(RequestKind.STORE, createReader(hex));
-        assertThat(update.getFenceMicros()).isEqualTo(5);
-        assertThat(update.getSourceReplicatedRound()).isZero();
+        assertThat(update.getStoreKind()).isEqualTo(ReplicaRequest.StoreKind.FENCE_UPDATE);
         assertThat(update.isNewReport()).isFalse();
     }
 

@@ -1,0 +1,45 @@
+package dev.tessaline.core.replication;
+
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.store.WriteInfo;
+import java.util.Arrays;
+import java.util.OptionalLong;
+
+/**
+ * RESTOREREPORT: a value yields to the report only if it is earlier, but a deleted or expired key always does. The
+ * floor never falls, so every report that a tombstone rejected stays rejected. The number is 1 if the key then holds
+ * the report.
+ */
+record RestoreReport(EventTimeWrite report) implements KeyUpdate {
+    @Override
+    public UpdateResult apply(KeyState state, UpdateTime time) {
+        VersionedValue record = report.toRecord(time.getMillis());
+        WriteInfo info = state.getWriteInfo();
+        byte[] present = state.getValue();
+        boolean later = present == null || info.admitsReport(record.version());
+        if (!later && info.eventTimeMillis().isPresent()) {
+            int order = Long.compare(
+                    report.eventTimeMillis(), info.eventTimeMillis().getAsLong());
+            int valueOrder = Arrays.compareUnsigned(report.value(), present);
+            if (order == 0 && valueOrder == 0) {
+                return UpdateResult.ofNoChange(1);
+            }
+            // A report that was restored below the floor has no version to break a tie, so the values do.
+            later = order > 0
+                    || (order == 0
+                            && valueOrder > 0
+                            && info.floor().timestampMicros() > record.version().timestampMicros());
+        }
+        return later ? UpdateResult.ofChange(state.withReport(record), 1) : UpdateResult.ofNoChange(0);
+    }
+
+    @Override
+    public Expiry getExpiry() {
+        return report.expiry();
+    }
+
+    @Override
+    public OptionalLong getEventTimeMillis() {
+        return OptionalLong.of(report.eventTimeMillis());
+    }
+}
