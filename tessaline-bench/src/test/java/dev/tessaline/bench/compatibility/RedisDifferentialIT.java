@@ -48,6 +48,22 @@ class RedisDifferentialIT {
     private static final List<String> COMMANDS = List.of(
             "SET", "SET", "set", "SETEX", "PSETEX", "GET", "GET", "DEL", "UNLINK", "EXISTS", "MGET", "MSET", "STRLEN",
             "TYPE", "ECHO");
+    private static final List<String> CONDITIONAL_COMMANDS = List.of(
+            "SET KEY VALUE OPTION1 OPTION2",
+            "SET KEY VALUE OPTION1",
+            "SETNX KEY VALUE",
+            "GETSET KEY VALUE",
+            "APPEND KEY VALUE",
+            "INCR KEY",
+            "DECR KEY",
+            "INCRBY KEY VALUE",
+            "DECRBY KEY VALUE",
+            "GET KEY",
+            "DEL KEY",
+            "UNLINK KEY conditional0",
+            "MGET KEY conditional1");
+    private static final List<String> VALUES = List.of("1", "-7", "42", "0", "\"\"", "v", "9223372036854775807");
+    private static final List<String> SET_OPTIONS = List.of("", "NX", "XX", "GET", "KEEPTTL", "EX 900000", "PXAT 1");
 
     @TempDir
     static Path directory;
@@ -107,6 +123,20 @@ class RedisDifferentialIT {
         Supplier<String> pipelines =
                 () -> Stream.generate(() -> createCommand(random)).limit(25).collect(Collectors.joining("\r\n"));
         compareReplies(protocolVersion, Stream.generate(pipelines).limit(400).toList());
+    }
+
+    /** Few keys and mostly valid commands, so that the pipelines fold long sequences of one key into a proposal. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void randomConditionalPipelinesGetIdenticalReplies(int protocolVersion) throws IOException {
+        SplittableRandom random = new SplittableRandom(protocolVersion);
+        Supplier<String> commands = () -> pickElement(random, CONDITIONAL_COMMANDS)
+                .replace("KEY", "conditional" + random.nextInt(2))
+                .replace("VALUE", pickElement(random, VALUES))
+                .replace("OPTION1", pickElement(random, SET_OPTIONS))
+                .replace("OPTION2", pickElement(random, SET_OPTIONS));
+        Supplier<String> pipelines = () -> Stream.generate(commands).limit(40).collect(Collectors.joining("\r\n"));
+        compareReplies(protocolVersion, Stream.generate(pipelines).limit(200).toList());
     }
 
     @Test

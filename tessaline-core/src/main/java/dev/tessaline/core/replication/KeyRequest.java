@@ -90,7 +90,7 @@ public abstract class KeyRequest {
         eventTimeMillis = newUpdate.getEventTimeMillis().orElse(0);
     }
 
-    final KeyUpdate getUpdate() {
+    public final KeyUpdate getUpdate() {
         return Objects.requireNonNull(update);
     }
 
@@ -99,7 +99,7 @@ public abstract class KeyRequest {
         return Objects.requireNonNull(updateResult);
     }
 
-    final void setUpdateResult(UpdateResult result) {
+    public final void setUpdateResult(UpdateResult result) {
         updateResult = result;
     }
 
@@ -234,6 +234,10 @@ public abstract class KeyRequest {
      */
     public final boolean isPossiblyApplied() {
         return possiblyApplied;
+    }
+
+    public final void setPossiblyApplied(boolean newValue) {
+        possiblyApplied = newValue;
     }
 
     final boolean isExpiryRelative() {

@@ -10,7 +10,7 @@ import java.util.OptionalLong;
  * floor never falls, so every report that a tombstone rejected stays rejected. The number is 1 if the key then holds
  * the report.
  */
-record RestoreReport(EventTimeWrite report) implements KeyUpdate {
+public record RestoreReport(EventTimeWrite report) implements KeyUpdate {
     @Override
     public UpdateResult apply(KeyState state, UpdateTime time) {
         VersionedValue record = report.toRecord(time.getMillis());

@@ -3,6 +3,8 @@ package dev.tessaline.server.resp;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.server.resp.connection.Command;
 import dev.tessaline.server.resp.connection.Command.Category;
+import dev.tessaline.server.resp.connection.CommandDispatcher;
+import dev.tessaline.server.resp.connection.KeyCommand;
 import dev.tessaline.server.resp.connection.Request;
 import dev.tessaline.server.resp.connection.ServerState;
 import dev.tessaline.server.resp.protocol.Arguments;
@@ -19,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Looks up the command of a request, checks its arity and the session's access, and runs it. Thread-safe. */
-final class CommandTable {
+final class CommandTable implements CommandDispatcher {
     private static final Logger LOG = LoggerFactory.getLogger(CommandTable.class);
     private static final int MAX_QUOTED_ARGUMENTS_LENGTH = 128;
     /** Only commands with several keys run in steps. The work of any other on its loop is bounded by this count. */
@@ -38,6 +40,7 @@ final class CommandTable {
     CommandTable(ServerState server, AdminHandler adminHandler, NodeStatistics statistics) {
         Stream.of(ReadCommands.getCommands(), WriteCommands.getCommands(), ScanCommand.getCommands())
                 .flatMap(List::stream)
+                .map(KeyCommand::toCommand)
                 .forEach(command -> register(command, server.getMetrics().registerCommandTimer(command)));
         Stream.of(
                         new ServerCommands(server, adminHandler, statistics).getCommands(),
@@ -73,7 +76,16 @@ final class CommandTable {
         }
     }
 
-    void execute(Request request) {
+    @Override
+    public int getArgumentsPerKey(Arguments arguments) {
+        Registration registration = findRegistration(arguments);
+        return registration == null || !registration.command.keys().isVariadic()
+                ? 0
+                : registration.command.keys().step();
+    }
+
+    @Override
+    public void execute(Request request) {
         try {
             Registration registration = findRegistration(request.getRawArguments());
             if (registration == null) {
@@ -115,7 +127,7 @@ final class CommandTable {
         if (!command.acceptsArgumentCount(request.getArgumentCount())) {
             throw CommandException.createArityError(command.name());
         }
-        if (command.keys().lastIndex() >= 0 && request.getArgumentCount() > MAX_SINGLE_STEP_ARGUMENTS) {
+        if (!command.keys().isVariadic() && request.getArgumentCount() > MAX_SINGLE_STEP_ARGUMENTS) {
             throw new CommandException("ERR '%s' must have at most %d arguments, got %d"
                     .formatted(command.name(), MAX_SINGLE_STEP_ARGUMENTS, request.getArgumentCount()));
         }

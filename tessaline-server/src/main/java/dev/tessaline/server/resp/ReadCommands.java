@@ -5,14 +5,13 @@ import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.TimeBounds;
-import dev.tessaline.server.resp.connection.Command;
-import dev.tessaline.server.resp.connection.Command.Category;
 import dev.tessaline.server.resp.connection.Command.KeyLayout;
-import dev.tessaline.server.resp.connection.SingleKeyCommand;
+import dev.tessaline.server.resp.connection.KeyCommand;
+import dev.tessaline.server.resp.connection.KeyCommand.Aggregation;
+import dev.tessaline.server.resp.connection.KeyCommand.Effect;
+import dev.tessaline.server.resp.connection.ReplyFormat;
 import dev.tessaline.server.resp.protocol.Reply;
 import java.util.List;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** The commands that read keys. They differ only in how they format the record. */
 final class ReadCommands {
@@ -21,24 +20,37 @@ final class ReadCommands {
 
     private ReadCommands() {}
 
-    static List<Command> getCommands() {
+    static List<KeyCommand> getCommands() {
         return List.of(
-                defineSingleKeyRead("get", null),
-                defineSingleKeyRead("getrecord", read -> formatRecord(read.getRecord())),
-                defineSingleKeyRead(
+                defineRead("get", ReplyFormat.VALUE),
+                defineRead("getrecord", (read, _) -> formatRecord(read.getRecord())),
+                defineRead(
                         "strlen",
-                        read -> Reply.ofInteger(Math.max(0, read.getRecord().getValueLength()))),
-                defineSingleKeyRead(
-                        "type", read -> Reply.ofStatus(read.getRecord().hasValue() ? "string" : "none")),
-                defineSingleKeyRead("ttl", read -> formatTimeToLive(read, 1000)),
-                defineSingleKeyRead("pttl", read -> formatTimeToLive(read, 1)),
-                new Command("mget", -2, Category.READ, KeyLayout.ALL, request -> request.readKeys(true)),
-                new Command("exists", -2, Category.READ, KeyLayout.ALL, request -> request.readKeys(false)));
+                        (read, _) ->
+                                Reply.ofInteger(Math.max(0, read.getRecord().getValueLength()))),
+                defineRead("type", (read, _) -> Reply.ofStatus(read.getRecord().hasValue() ? "string" : "none")),
+                defineRead("ttl", (read, _) -> formatTimeToLive(read, 1000)),
+                defineRead("pttl", (read, _) -> formatTimeToLive(read, 1)),
+                defineMultiKeyRead("mget", Aggregation.VALUES, ReplyFormat.VALUE),
+                defineMultiKeyRead(
+                        "exists",
+                        Aggregation.SUM,
+                        (read, _) -> Reply.ofInteger(read.getRecord().hasValue() ? 1 : 0)));
     }
 
-    private static Command defineSingleKeyRead(String name, @Nullable Function<KeyRequest, Reply> formatter) {
-        return new Command(
-                name, 2, Category.READ, KeyLayout.FIRST, request -> SingleKeyCommand.read(request, formatter));
+    private static KeyCommand defineRead(String name, ReplyFormat format) {
+        return new KeyCommand(name, 2, Effect.READ, createParser(format));
+    }
+
+    private static KeyCommand defineMultiKeyRead(String name, Aggregation aggregation, ReplyFormat format) {
+        return new KeyCommand(name, -2, Effect.READ, KeyLayout.ALL, aggregation, createParser(format));
+    }
+
+    private static KeyCommand.Parser createParser(ReplyFormat format) {
+        return (_, _, operation) -> {
+            operation.prepareGet();
+            return format;
+        };
     }
 
     private static Reply formatRecord(RecordBuffer record) {

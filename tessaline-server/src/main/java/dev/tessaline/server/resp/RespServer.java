@@ -224,7 +224,7 @@ public final class RespServer implements AutoCloseable {
         channel.config()
                 .setRecvByteBufAllocator(
                         new AdaptiveRecvByteBufAllocator(MIN_CHUNK_BYTES, MIN_CHUNK_BYTES, chunkBytes));
-        ClientConnection connection = new ClientConnection(state, commands::execute, channel, loopIndex, chunkBytes);
+        ClientConnection connection = new ClientConnection(state, commands, channel, loopIndex, chunkBytes);
         channel.pipeline().addLast(connection.getSocket());
         state.getDataLoop(loopIndex).connections().add(connection);
         Cancellable stallCheck = connection.getLoop().scheduleRepeatedly(STALL_CHECK_INTERVAL, () -> {

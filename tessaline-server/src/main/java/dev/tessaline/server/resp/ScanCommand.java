@@ -1,11 +1,15 @@
 package dev.tessaline.server.resp;
 
-import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.ScanPage;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
-import dev.tessaline.server.resp.connection.Command;
+import dev.tessaline.server.resp.connection.Command.KeyLayout;
+import dev.tessaline.server.resp.connection.KeyCommand;
+import dev.tessaline.server.resp.connection.KeyCommand.Aggregation;
+import dev.tessaline.server.resp.connection.KeyCommand.Effect;
+import dev.tessaline.server.resp.connection.KeyOperation;
+import dev.tessaline.server.resp.connection.ReplyFormat;
 import dev.tessaline.server.resp.connection.Request;
 import dev.tessaline.server.resp.connection.ServiceCall;
 import dev.tessaline.server.resp.protocol.CommandException;
@@ -19,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * of the next token from the start of the ring, so any node can continue a scan. A pattern that implies a hash slot
  * restricts the scan to that slot.
  */
-final class ScanCommand extends ServiceCall<ScanPage> {
+final class ScanCommand {
     /** Redis uses 10, but here each page costs a round trip to two replicas and a seek on each. */
     private static final int DEFAULT_COUNT = 250;
     /** The most heap that one unit of COUNT takes in a replica's reply: its key bytes and the rest of a header. */
@@ -30,62 +34,42 @@ final class ScanCommand extends ServiceCall<ScanPage> {
     private static final int MIN_PAGE_COST_BYTES = 256 << 10;
 
     private @Nullable GlobPattern pattern;
-    private TokenRange range = TokenRange.ALL;
     private int recordCount = DEFAULT_COUNT;
     private boolean matchesStrings = true;
 
-    private ScanCommand(Request request) {
-        super(request);
+    private ScanCommand() {}
+
+    static List<KeyCommand> getCommands() {
+        return List.of(new KeyCommand(
+                "scan",
+                -2,
+                Effect.READ,
+                KeyLayout.NONE,
+                Aggregation.LAST,
+                (request, _, operation) -> new ScanCommand().prepareOperation(request, operation)));
     }
 
-    static List<Command> getCommands() {
-        return List.of(new Command("scan", -2, Command.Category.READ, request -> new ScanCommand(request).start()));
-    }
-
-    private void start() {
-        long firstToken = parseCursor() ^ Long.MIN_VALUE;
+    private ReplyFormat prepareOperation(Request request, KeyOperation operation) {
+        long firstToken = parseCursor(request) ^ Long.MIN_VALUE;
         for (int index = 2; index < request.getArgumentCount(); index += 2) {
-            parseOption(index);
+            parseOption(request, index);
         }
         TokenRange patternRange = pattern == null ? TokenRange.ALL : pattern.getTokenRange();
-        if (firstToken > patternRange.last()) {
-            request.complete(formatPage(0, List.of()));
-            return;
-        }
-        range = new TokenRange(Math.max(firstToken, patternRange.first()), patternRange.last());
-        // A scan reads every key, so it runs after the connection's earlier commands and before its later ones.
-        request.getConnection().suspendDispatchUntilComplete(request);
-        request.getConnection().getAdmission().addCommand(this);
+        boolean exhausted = firstToken > patternRange.last();
+        var range =
+                new TokenRange(Math.clamp(firstToken, patternRange.first(), patternRange.last()), patternRange.last());
+        ServiceCall.Starter<ScanPage> starter = exhausted
+                ? (_, _, call) -> call.onSuccess(new ScanPage(List.of(), range.last()))
+                : (service, _, call) -> service.scan(range, recordCount, call);
+        operation.getRecord().setKey(new Key(range.first(), new byte[0]));
+        // Every page counts as large, because it takes a seek on two replicas, and commands on keys should not wait
+        // behind it. The coordinator holds the replies of both.
+        int pageBytes = recordCount * BYTES_PER_RECORD;
+        return operation.prepareCall(new ServiceCall<>(
+                starter, page -> formatPage(page, range), Math.max(MIN_PAGE_COST_BYTES, pageBytes), 2 * pageBytes));
     }
 
-    @Override
-    protected boolean isAfterEarlierOperations(KeyValueService service) {
-        return true;
-    }
-
-    /** Every page counts as large, because it takes a seek on two replicas, and commands on keys should not wait behind it. */
-    @Override
-    protected int estimateTransferBytes() {
-        return Math.max(MIN_PAGE_COST_BYTES, recordCount * BYTES_PER_RECORD);
-    }
-
-    /** The coordinator holds the replies of two replicas. */
-    @Override
-    protected int estimateResultBytes() {
-        return 2 * recordCount * BYTES_PER_RECORD;
-    }
-
-    @Override
-    protected long getFirstToken() {
-        return range.first();
-    }
-
-    @Override
-    protected void startCall(KeyValueService service) {
-        service.scan(range, recordCount, this);
-    }
-
-    private long parseCursor() {
+    private static long parseCursor(Request request) {
         try {
             return Long.parseUnsignedLong(new String(request.getBytes(1), StandardCharsets.ISO_8859_1));
         } catch (NumberFormatException _) {
@@ -93,7 +77,7 @@ final class ScanCommand extends ServiceCall<ScanPage> {
         }
     }
 
-    private void parseOption(int index) {
+    private void parseOption(Request request, int index) {
         switch (index + 1 < request.getArgumentCount() ? request.getKeyword(index) : "") {
             case "match" -> pattern = parsePattern(request.getBytes(index + 1));
             case "count" ->
@@ -114,18 +98,13 @@ final class ScanCommand extends ServiceCall<ScanPage> {
         return new GlobPattern(bytes);
     }
 
-    @Override
-    protected Reply formatResult(ScanPage page) {
+    private Reply formatPage(ScanPage page, TokenRange range) {
         long nextCursor = page.isLast(range) ? 0 : (page.lastToken() + 1) ^ Long.MIN_VALUE;
         List<Reply> keys = page.keys().stream()
                 .map(Key::getBytes)
                 .filter(key -> matchesStrings && (pattern == null || pattern.matches(key)))
                 .map(Reply::ofBytes)
                 .toList();
-        return formatPage(nextCursor, keys);
-    }
-
-    private static Reply formatPage(long nextCursor, List<Reply> keys) {
         return Reply.ofArray(Reply.ofText(Long.toUnsignedString(nextCursor)), Reply.ofArray(keys));
     }
 }

@@ -12,23 +12,17 @@ import java.util.List;
 import java.util.Locale;
 
 /**
- * Commands that need consensus, and get an error that says so.
+ * Commands of Redis on strings that Tessaline lacks. They are in the table, so that cluster clients can route them.
  *
  * <p>MULTI itself succeeds. Clients pipeline a whole block without waiting for that reply, so the block has to be tracked
  * until EXEC or DISCARD to keep its commands from running one by one.
  */
 final class UnsupportedCommands {
-    private static final List<String> READ_MODIFY_WRITE_NAMES = List.of(
-            "append",
-            "decr",
-            "decrby",
+    private static final List<String> WRITE_NAMES = List.of(
             "expire",
             "expireat",
             "getdel",
             "getex",
-            "getset",
-            "incr",
-            "incrby",
             "incrbyfloat",
             "msetnx",
             "persist",
@@ -36,7 +30,6 @@ final class UnsupportedCommands {
             "pexpireat",
             "rename",
             "renamenx",
-            "setnx",
             "setrange",
             "watch");
 
@@ -47,9 +40,9 @@ final class UnsupportedCommands {
         commands.add(new Command("multi", 1, Category.TRANSACTION, UnsupportedCommands::beginTransaction));
         commands.add(new Command("exec", 1, Category.TRANSACTION, UnsupportedCommands::abortTransaction));
         commands.add(new Command("discard", 1, Category.TRANSACTION, UnsupportedCommands::discardTransaction));
-        for (String name : READ_MODIFY_WRITE_NAMES) {
+        for (String name : WRITE_NAMES) {
             commands.add(new Command(name, -2, Category.WRITE, KeyLayout.FIRST, _ -> {
-                throw CommandException.createConsensusError(name.toUpperCase(Locale.ROOT));
+                throw new CommandException("ERR %s is not supported".formatted(name.toUpperCase(Locale.ROOT)));
             }));
         }
         return commands;

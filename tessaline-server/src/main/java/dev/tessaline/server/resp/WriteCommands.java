@@ -1,58 +1,99 @@
 package dev.tessaline.server.resp;
 
+import static dev.tessaline.server.resp.connection.KeyCommand.Effect.IDEMPOTENT_WRITE;
+import static dev.tessaline.server.resp.connection.KeyCommand.Effect.WRITE;
+
 import dev.tessaline.core.replication.EventTimeWrite;
-import dev.tessaline.server.resp.connection.Command;
-import dev.tessaline.server.resp.connection.Command.Category;
+import dev.tessaline.core.replication.Expiry;
+import dev.tessaline.core.replication.ImportedRecord;
+import dev.tessaline.core.replication.KeyUpdate;
+import dev.tessaline.core.replication.ResetEventTime;
+import dev.tessaline.core.replication.RestoreReport;
+import dev.tessaline.core.replication.command.Append;
+import dev.tessaline.core.replication.command.ConditionalSet;
+import dev.tessaline.core.replication.command.ConditionalSet.Condition;
+import dev.tessaline.core.replication.command.Increment;
+import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.resp.connection.Command.KeyLayout;
 import dev.tessaline.server.resp.connection.ExpiryOption;
+import dev.tessaline.server.resp.connection.KeyCommand;
+import dev.tessaline.server.resp.connection.KeyCommand.Aggregation;
+import dev.tessaline.server.resp.connection.KeyOperation;
+import dev.tessaline.server.resp.connection.ReplyFormat;
 import dev.tessaline.server.resp.connection.Request;
-import dev.tessaline.server.resp.connection.SingleKeyCommand;
+import dev.tessaline.server.resp.connection.ServiceCall;
 import dev.tessaline.server.resp.connection.WriteOptions;
 import dev.tessaline.server.resp.protocol.CommandException;
+import dev.tessaline.server.resp.protocol.Reply;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.OptionalLong;
+import java.util.function.Function;
 
-/** The commands that change keys. Each validates all of its arguments before it submits anything. */
+/** The commands that change keys. */
 final class WriteCommands {
+    private static final ReplyFormat KEY_COUNT = (_, keyExisted) -> Reply.ofInteger(keyExisted ? 1 : 0);
+    private static final ReplyFormat OK_IF_STORED =
+            (operation, _) -> operation.getUpdateResult().number() == 1 ? Reply.OK : Reply.NULL;
+    private static final ReplyFormat OLD_VALUE = (operation, _) -> {
+        byte[] value = operation.getUpdateResult().value();
+        return value == null ? Reply.NULL : Reply.ofBytes(value);
+    };
+
     private WriteCommands() {}
 
-    static List<Command> getCommands() {
+    static List<KeyCommand> getCommands() {
         return List.of(
-                defineWrite("set", -3, KeyLayout.FIRST, WriteCommands::runSet),
-                defineWrite("setex", 4, KeyLayout.FIRST, request -> runSetWithExpiry(request, ExpiryOption.EX)),
-                defineWrite("psetex", 4, KeyLayout.FIRST, request -> runSetWithExpiry(request, ExpiryOption.PX)),
-                defineWrite("setnewer", -4, KeyLayout.FIRST, WriteCommands::runSetNewer),
-                defineWrite("importrecord", 6, KeyLayout.FIRST, ConditionalWrite::importRecord),
-                defineWrite("restorereport", -4, KeyLayout.FIRST, WriteCommands::runRestoreReport),
-                defineWrite("mset", -3, KeyLayout.PAIRS, WriteCommands::runMultiSet),
-                defineWrite("del", -2, KeyLayout.ALL, WriteCommands::runDelete),
-                defineWrite("unlink", -2, KeyLayout.ALL, WriteCommands::runDelete));
+                new KeyCommand("set", -3, WRITE, WriteCommands::parseSet),
+                defineSetWithExpiry("setex", ExpiryOption.EX),
+                defineSetWithExpiry("psetex", ExpiryOption.PX),
+                new KeyCommand("setnewer", -4, IDEMPOTENT_WRITE, WriteCommands::parseSetNewer),
+                new KeyCommand("mset", -3, WRITE, KeyLayout.PAIRS, Aggregation.LAST, WriteCommands::parsePair),
+                new KeyCommand("del", -2, WRITE, KeyLayout.ALL, Aggregation.SUM, WriteCommands::parseDelete),
+                new KeyCommand("unlink", -2, WRITE, KeyLayout.ALL, Aggregation.SUM, WriteCommands::parseDelete),
+                defineUpdate("setnx", 3, ReplyFormat.NUMBER, request -> createSet(request, Condition.IF_ABSENT, false)),
+                defineUpdate("getset", 3, OLD_VALUE, request -> createSet(request, Condition.ALWAYS, true)),
+                defineUpdate("append", 3, ReplyFormat.NUMBER, request -> new Append(request.getBytes(2))),
+                defineUpdate("incr", 2, ReplyFormat.NUMBER, _ -> new Increment(1)),
+                defineUpdate("decr", 2, ReplyFormat.NUMBER, _ -> new Increment(-1)),
+                defineUpdate("incrby", 3, ReplyFormat.NUMBER, request -> new Increment(request.getLong(2))),
+                defineUpdate("decrby", 3, ReplyFormat.NUMBER, WriteCommands::parseDecrement),
+                defineUpdate("reseteventtime", 2, ReplyFormat.NUMBER, _ -> ResetEventTime.INSTANCE),
+                defineUpdate("restorereport", -4, ReplyFormat.NUMBER, WriteCommands::parseRestoreReport),
+                new KeyCommand("importrecord", 6, WRITE, WriteCommands::parseImportRecord));
     }
 
-    private static Command defineWrite(String name, int arity, KeyLayout keys, Consumer<Request> handler) {
-        return new Command(name, arity, Category.WRITE, keys, handler);
+    private static KeyCommand defineUpdate(
+            String name, int arity, ReplyFormat format, Function<Request, KeyUpdate> parser) {
+        return new KeyCommand(name, arity, WRITE, (request, _, operation) -> {
+            operation.prepareUpdate(parser.apply(request));
+            return format;
+        });
     }
 
-    private static void runSet(Request request) {
+    private static KeyCommand defineSetWithExpiry(String name, ExpiryOption option) {
+        return new KeyCommand(name, 4, WRITE, (request, _, operation) -> {
+            WriteOptions options = request.resetOptions();
+            options.parseExpiry(request, 2, option);
+            options.prepareBlindWrite(request, 3, operation);
+            return ReplyFormat.OK;
+        });
+    }
+
+    private static ReplyFormat parseSet(Request request, int keyIndex, KeyOperation operation) {
         WriteOptions options = request.resetOptions();
         options.parseOptions(request, 3);
-        SingleKeyCommand.store(request, 2, options);
+        if (options.isConditional()) {
+            ConditionalSet update = options.createUpdate(request, 2);
+            operation.prepareUpdate(update);
+            return update.returnsOldValue() ? OLD_VALUE : OK_IF_STORED;
+        }
+        options.prepareBlindWrite(request, 2, operation);
+        return ReplyFormat.OK;
     }
 
-    private static void runSetWithExpiry(Request request, ExpiryOption option) {
-        WriteOptions options = request.resetOptions();
-        options.parseExpiry(request, 2, option);
-        SingleKeyCommand.store(request, 3, options);
-    }
-
-    private static void runSetNewer(Request request) {
-        SingleKeyCommand.store(request, 3, parseReport(request));
-    }
-
-    private static void runRestoreReport(Request request) {
-        WriteOptions options = parseReport(request);
-        ConditionalWrite.restoreReport(
-                request, new EventTimeWrite(options.getEventTimeMillis(), request.getBytes(3), options.getExpiry()));
+    private static ReplyFormat parseSetNewer(Request request, int keyIndex, KeyOperation operation) {
+        parseReport(request).prepareBlindWrite(request, 3, operation);
+        return ReplyFormat.OK;
     }
 
     private static WriteOptions parseReport(Request request) {
@@ -62,25 +103,45 @@ final class WriteCommands {
         return options;
     }
 
-    private static void runMultiSet(Request request) {
-        if (request.getArgumentCount() % 2 == 0) {
-            throw CommandException.createArityError("mset");
-        }
-        for (int index = 1; index < request.getArgumentCount(); index += 2) {
-            request.checkKeyWritable(index);
-        }
-        if (request.getArgumentCount() == 3) {
-            SingleKeyCommand.store(request, 2, request.resetOptions());
-        } else {
-            request.writeKeys(false);
-        }
+    private static ReplyFormat parsePair(Request request, int keyIndex, KeyOperation operation) {
+        request.resetOptions().prepareBlindWrite(request, keyIndex + 1, operation);
+        return ReplyFormat.OK;
     }
 
-    private static void runDelete(Request request) {
-        if (request.getArgumentCount() == 2) {
-            SingleKeyCommand.delete(request);
-        } else {
-            request.writeKeys(true);
+    private static ReplyFormat parseDelete(Request request, int keyIndex, KeyOperation operation) {
+        operation.prepareDelete();
+        return KEY_COUNT;
+    }
+
+    private static KeyUpdate createSet(Request request, Condition condition, boolean returnsOldValue) {
+        return new ConditionalSet(request.getBytes(2), condition, Expiry.NONE, returnsOldValue);
+    }
+
+    private static KeyUpdate parseDecrement(Request request) {
+        long amount = request.getLong(2);
+        if (amount == Long.MIN_VALUE) {
+            throw new CommandException("ERR decrement would overflow");
         }
+        return new Increment(-amount);
+    }
+
+    private static KeyUpdate parseRestoreReport(Request request) {
+        WriteOptions options = parseReport(request);
+        return new RestoreReport(
+                new EventTimeWrite(options.getEventTimeMillis(), request.getBytes(3), options.getExpiry()));
+    }
+
+    private static ReplyFormat parseImportRecord(Request request, int keyIndex, KeyOperation operation) {
+        long eventTimeMillis = request.getLong(4);
+        var record = new ImportedRecord(
+                request.getBytes(3),
+                Math.max(VersionedValue.NO_EXPIRY, request.getLong(5)),
+                eventTimeMillis == -1 ? OptionalLong.empty() : OptionalLong.of(eventTimeMillis),
+                request.getBytes(2));
+        return operation.prepareCall(new ServiceCall<ImportedRecord.Outcome>(
+                (service, key, call) -> service.importRecord(key, record, call), outcome -> switch (outcome) {
+                    case ImportedRecord.Finished(boolean stored) -> Reply.ofInteger(stored ? 1 : 0);
+                    case ImportedRecord.Unconfirmed(byte[] ticket) -> Reply.ofBytes(ticket);
+                }));
     }
 }

@@ -111,7 +111,13 @@ class ConnectionLimitsTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"SET small new", "MSET other new small new", "DEL other small", "RESTOREREPORT absent 1 new"})
+            strings = {
+                "SET small new",
+                "MSET other new small new",
+                "DEL other small",
+                "RESTOREREPORT absent 1 new",
+                "APPEND small er"
+            })
     void readWithoutRoomStartsNoLaterReadAgainThatAWriteFollows(String write) throws Exception {
         fillBuffers();
 
@@ -145,23 +151,78 @@ class ConnectionLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "RESTOREREPORT learns the size of the present value only once it runs, and cannot start again",
-            withExceptions = AssertionError.class)
     void restoreReportOfALargeValueWaitsForRoom() throws Exception {
         server.service.enforcesReadLimit = true;
         server.stopClock();
         fillBuffers();
-        client.send("RESTOREREPORT large 1 new\r\n");
+        client.send("RESTOREREPORT large 0 new\r\n");
         server.service.awaitRequests(4);
         server.advanceClock(Duration.ofSeconds(2));
-        for (int step = 0; step < 1000 && !client.hasReply(); step++) {
-            Thread.sleep(10);
-        }
+        Thread.sleep(100);
 
         server.service.releaseBlocked();
 
         assertThat(client.readReply()).isEqualTo(":0");
+    }
+
+    /** The deadline of the first attempt passes while the buffers are full. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"APPEND large y|:600001|:600001", "SET large y NX|$-1|:600000", "GETSET large y|%s|:1"})
+    void conditionalWriteWithoutRoomStartsAgainAheadOfALaterReadOfItsKey(
+            String write, String expectedFormat, String expectedLength) throws Exception {
+        server.service.enforcesReadLimit = true;
+        server.stopClock();
+        fillBuffers();
+        client.send(write + "\r\nSTRLEN large\r\nINCR counter\r\n");
+        server.service.awaitRequests(6);
+        server.advanceClock(Duration.ofSeconds(2));
+        Thread.sleep(100);
+
+        server.service.releaseBlocked();
+
+        assertThat(client.readReply().equals(expectedFormat.formatted(LARGE_VALUE)))
+                .isTrue();
+        assertThat(client.readReply() + client.readReply()).isEqualTo(expectedLength + ":1");
+    }
+
+    @Test
+    void conditionalWriteWithoutRoomStaysAheadOfALaterWriteOfItsKey() throws Exception {
+        server.service.enforcesReadLimit = true;
+        server.stopClock();
+        fillBuffers();
+        client.send("APPEND large y\r\nSET large new\r\nGET large\r\n");
+        server.service.awaitRequests(4);
+        Thread.sleep(100);
+
+        server.service.releaseBlocked();
+
+        assertThat(client.readReply() + client.readReply() + client.readReply()).isEqualTo(":600001+OKnew");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "SET retried new, +OK",
+        "DEL retried, :1",
+        "MSET retried new small new, +OK",
+        "APPEND retried y, :600001"
+    })
+    void writeThatMayBeAppliedWaitsForRoomWithoutStartingAgain(String write, String expectedReply) throws Exception {
+        assertThat(client.runInline(encodeCommand("SET", "retried", LARGE_VALUE).stripTrailing()))
+                .isEqualTo("+OK");
+        server.service.enforcesReadLimit = true;
+        server.stopClock();
+        server.connect().send(encodeCommand("SET", "blocked", "x".repeat(1_400_000)));
+        server.service.awaitRequests(4);
+        client.send(write + "\r\n");
+        server.service.awaitRequests(5);
+        Thread.sleep(100);
+        assertThat(client.hasReply()).isFalse();
+
+        server.service.releaseBlocked();
+
+        assertThat(client.readReply()).isEqualTo(expectedReply);
     }
 
     /** The MSET has more keys than the window admits, so it is still pending when the read is queued ahead of it. */

@@ -147,6 +147,15 @@ class DiagnosticCommandsTest {
         }
     }
 
+    @Test
+    void topKeysCountsAConditionalCommandAsAWrite() throws IOException {
+        admin.send("TOPKEYS 200\r\n");
+        while (!admin.hasReply()) {
+            assertThat(client.runInline("INCR counter")).startsWith(":");
+        }
+        assertThat(admin.readReply()).matches("\\*\\[\\*\\[0\\.0, [1-9].*counter, :-?\\d+, \\*\\[0\\.0, [1-9].*");
+    }
+
     /** Runs {@code commands} behind a read that takes one second. */
     private void runSlowPipeline(String commands) throws IOException {
         client.send("GET blocked\n" + commands);

@@ -51,7 +51,7 @@ class LateCommandTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"SET key old", "DEL key", "MSET key old other old"})
+    @ValueSource(strings = {"SET key old", "DEL key", "MSET key old other old", "SET key old XX", "APPEND key old"})
     void resumedNodeRunsNoWriteWhoseClientHasGivenUp(String command) throws IOException {
         Client connected = server.connect();
         assertThat(connected.runInline("PING")).isEqualTo("+PONG");

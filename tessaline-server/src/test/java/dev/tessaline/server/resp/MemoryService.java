@@ -6,9 +6,12 @@ import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.ImportedRecord;
 import dev.tessaline.core.replication.KeyRequest;
+import dev.tessaline.core.replication.KeyState;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.ScanPage;
+import dev.tessaline.core.replication.UpdateResult;
+import dev.tessaline.core.replication.UpdateTime;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Clock;
@@ -20,6 +23,7 @@ import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.TimeBounds;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +39,7 @@ import java.util.function.Supplier;
 /**
  * A map behind the interface of the coordinator. Results arrive out of order. A key that starts with the name of a {@link
  * RequestException.Kind} fails with it, and the results for keys that start with {@code blocked} wait for {@link #releaseBlocked}.
+ * A write of a key that starts with {@code retried} needs the present value after it has possibly been applied.
  */
 final class MemoryService implements KeyValueService {
     final AtomicInteger requestCount = new AtomicInteger();
@@ -59,6 +64,9 @@ final class MemoryService implements KeyValueService {
 
     private final EventLoop loop;
     private final NavigableMap<Key, VersionedValue> values = new TreeMap<>();
+    /** The requests that follow a write of their key that waits for memory. */
+    private final Map<Key, List<KeyRequest>> successorsByKey = new HashMap<>();
+
     private final List<Runnable> pendingResults = new ArrayList<>();
     private final List<KeyRequest> queryingWrites = new ArrayList<>();
     private final List<Runnable> blockedResults = new ArrayList<>();
@@ -168,17 +176,29 @@ final class MemoryService implements KeyValueService {
     private void runKeyRequest(KeyRequest request) {
         RecordBuffer record = request.getRecord();
         Key key = record.toKey();
+        if (successorsByKey.containsKey(key)) {
+            successorsByKey.get(key).add(request);
+            return;
+        }
+        if (tryAwaitMemory(request, key)) {
+            return;
+        }
         Callback<VersionedValue> callback = Callback.of(
                 previous -> {
                     if (request.getKind() == KeyRequest.Kind.GET) {
                         record.setRecord(previous);
                         request.setReadTime(TimeBounds.ofExact(TestServer.NOW_MILLIS * 1000));
                     }
-                    request.onSuccess(previous != null);
+                    if (request.getKind() == KeyRequest.Kind.UPDATE
+                            && request.getUpdateResult().error() != null) {
+                        request.onFailure(new RequestException(RequestException.Kind.ERR));
+                    } else {
+                        request.onSuccess(previous != null);
+                    }
                 },
                 cause -> request.onFailure((RequestException) cause));
         runRequest(key, request.getDeadlineNanos(), limitValue(request, callback), () -> switch (request.getKind()) {
-            case UPDATE -> throw new UnsupportedOperationException("this fake applies no updates");
+            case UPDATE -> applyUpdate(request, key);
             case GET -> values.get(key);
             case SET ->
                 values.put(
@@ -199,25 +219,43 @@ final class MemoryService implements KeyValueService {
         });
     }
 
-    @Override
-    public void restoreReport(Key key, EventTimeWrite report, ClientCall<Boolean> call) {
+    /** Returns true if {@code request} is a write that first has to reserve memory for the present value. */
+    private boolean tryAwaitMemory(KeyRequest request, Key key) {
+        boolean retried =
+                request.getKind() != KeyRequest.Kind.GET && key.toString().startsWith("retried");
         VersionedValue value = values.get(key);
-        if (enforcesReadLimit && value != null && value.getValueLength() > call.getMaxReadBytes()) {
-            call.reserveReadBytes(value.getValueLength(), refusal -> {
-                if (refusal == null) {
-                    restoreReport(key, report, call);
-                } else {
-                    call.onFailure(refusal);
-                }
-            });
-            requestCount.incrementAndGet();
-            return;
+        if (!enforcesReadLimit
+                || !(retried || request.getKind() == KeyRequest.Kind.UPDATE)
+                || value == null
+                || value.getValueLength() <= request.getMaxReadBytes()) {
+            return false;
         }
-        runRequest(
-                key,
-                call.getDeadlineNanos(),
-                call,
-                () -> values.putIfAbsent(key, report.toRecord(TestServer.NOW_MILLIS)) == null);
+        successorsByKey.put(key, new ArrayList<>());
+        request.setPossiblyApplied(retried);
+        loop.execute(() -> request.reserveReadBytes(value.getValueLength(), refusal -> {
+            List<KeyRequest> successors = successorsByKey.remove(key);
+            if (refusal == null) {
+                runKeyRequest(request);
+            } else {
+                request.onFailure(
+                        retried ? new RequestException(RequestException.Kind.UNCERTAIN) : (RequestException) refusal);
+            }
+            successors.forEach(this::runKeyRequest);
+        }));
+        requestCount.incrementAndGet();
+        return true;
+    }
+
+    private VersionedValue applyUpdate(KeyRequest request, Key key) {
+        VersionedValue previous = values.get(key);
+        var time = new UpdateTime(TimeBounds.ofExact(TestServer.NOW_MILLIS * 1000), Long.MAX_VALUE);
+        UpdateResult result = request.getUpdate().apply(KeyState.of(previous), time);
+        request.setUpdateResult(result);
+        KeyState state = result.newState();
+        if (state != null && state.hasValue()) {
+            values.put(key, new VersionedValue(new Version(1, 1), state.getValue(), state.getExpiresAtMillis()));
+        }
+        return previous;
     }
 
     @Override

@@ -29,6 +29,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RespServerTest {
     private TestServer server;
@@ -128,8 +130,7 @@ class RespServerTest {
         assertThat(client.runInline("MULTI")).isEqualTo("+OK");
         assertThat(client.runInline("SET a 1")).startsWith("-ERR transactions are not supported");
         assertThat(client.runInline("EXEC")).startsWith("-EXECABORT ");
-        assertThat(client.runInline("SET a 1 NX")).contains("NX is not supported", "consensus");
-        assertThat(client.runInline("INCR a")).contains("INCR is not supported", "consensus");
+        assertThat(client.runInline("SETRANGE a 0 1")).isEqualTo("-ERR SETRANGE is not supported");
         assertThat(client.runInline("GET a")).isEqualTo("$-1");
     }
 
@@ -169,6 +170,54 @@ class RespServerTest {
         assertThat(client.runInline("GET a")).isEqualTo("$-1");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "SET a v NX EVENTTIME 1, NX",
+        "SET a v EVENTTIME 1 xx, XX",
+        "SET a v IFEQ old EVENTTIME 1, IFEQ",
+        "SETNEWER a 1 v GET, GET",
+        "RESTOREREPORT a 1 v KEEPTTL, KEEPTTL"
+    })
+    void refusesAReportWithAConditionalOption(String command, String option) throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        assertThat(client.runInline(command))
+                .startsWith("-ERR the option %s cannot be combined with an event time".formatted(option));
+        assertThat(server.service.requestCount).hasValue(0);
+    }
+
+    /** Redis 7 lacks the option. The expected replies are those that Valkey 8.1 documents. */
+    @Test
+    void setIfEqualComparesTheWholeValue() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        assertThat(client.runInline("SET a v IFEQ ''")).isEqualTo("$-1");
+        assertThat(client.runInline("SET a nx EX 10")).isEqualTo("+OK");
+        assertThat(client.runInline("SET a v IFEQ n")).isEqualTo("$-1");
+        assertThat(client.runInline("SET a v IFEQ NX GET")).isEqualTo("nx");
+        assertThat(client.runInline("SET a get ifeq nx KEEPTTL")).isEqualTo("+OK");
+        assertThat(client.runInline("TTL a")).isEqualTo(":10");
+        assertThat(client.runInline("SET a last GET IFEQ get PX 500")).isEqualTo("get");
+        for (String options : List.of("IFEQ", "IFEQ last NX", "XX IFEQ last", "IFEQ last IFEQ last")) {
+            assertThat(client.runInline("SET a v " + options)).isEqualTo("-ERR syntax error");
+        }
+        assertThat(client.runInline("GETRECORD a")).isEqualTo("*[last, :%d, :-1]", TestServer.NOW_MILLIS + 500);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "append, 3",
+        "incr, 2",
+        "decr, 2",
+        "incrby, 3",
+        "decrby, 3",
+        "setnx, 3",
+        "getset, 3",
+        "reseteventtime, 2"
+    })
+    void describesAConditionalCommandAsAWriteOfItsFirstArgument(String name, int arity) throws IOException {
+        assertThat(startAndConnect(RespSettings.DEFAULT).runInline("COMMAND INFO " + name))
+                .startsWith("*[*[%s, :%d, *[+write], :1, :1, :1, ".formatted(name, arity));
+    }
+
     @Test
     void scanSeesEarlierPipelinedWrites() throws IOException {
         Client client = startAndConnect(RespSettings.DEFAULT);
@@ -204,6 +253,7 @@ class RespServerTest {
         for (String command : List.of(
                 encodeCommand("SET", key, "v"),
                 encodeCommand("MSET", "a", "v", key, "v"),
+                encodeCommand("INCR", key),
                 encodeCommand("IMPORTRECORD", key, "", "v", "-1", "-1"))) {
             assertThat(client.runInline(command.stripTrailing())).endsWith("which is reserved");
         }

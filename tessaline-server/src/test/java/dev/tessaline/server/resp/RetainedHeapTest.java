@@ -35,6 +35,7 @@ class RetainedHeapTest {
 
     enum Outcome {
         REPLY,
+        CONDITIONAL_REPLY,
         TIMEOUT,
         REFUSAL,
         PROTOCOL_ERROR,
@@ -164,6 +165,15 @@ class RetainedHeapTest {
                 caller.send(encodeCommand("SET", "large", VALUE) + "MGET large large\r\n");
                 assertThat(caller.readReply()).isEqualTo("+OK");
                 assertThat(caller.readReply().length()).isGreaterThan(2 * VALUE_BYTES);
+            }
+            case CONDITIONAL_REPLY -> {
+                caller.send(
+                        encodeCommand("GETSET", "large", VALUE) + encodeCommand("SET", "large", "v", "IFEQ", VALUE));
+                assertThat(caller.readReply()).doesNotStartWith("-");
+                assertThat(caller.readReply()).isEqualTo("+OK");
+                assertThat(caller.runInline(
+                                encodeCommand("APPEND", "large", VALUE).stripTrailing()))
+                        .startsWith(":");
             }
             case TIMEOUT -> {
                 caller.send(encodeCommand("SET", "NOQUORUM", VALUE));

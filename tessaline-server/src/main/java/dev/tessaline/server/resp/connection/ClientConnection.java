@@ -14,7 +14,6 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +45,7 @@ public final class ClientConnection {
             "OVERLOADED the client buffers have no room for more unread replies; split the pipeline; this attempt was not applied");
 
     private final ServerState server;
-    private final Consumer<Request> executor;
+    private final CommandDispatcher dispatcher;
     private final ClientSocket socket;
     private final DataLoop loop;
     private final ClientSession session;
@@ -57,11 +56,12 @@ public final class ClientConnection {
     private final CommandAdmission admission;
     private final Redirector redirector;
     private ArrayDeque<UnansweredCommand> requests = new ArrayDeque<>();
-    private @Nullable Request blockingRequest;
+    private @Nullable UnansweredCommand blockingRequest;
     private long requestCount;
     /** No read before this sequence number may start again: a scan follows it, or it or a later read precedes a write of its key. */
     private long firstRestartableNumber;
 
+    /** The sequence number of the last command that reads a value, as a conditional write does too. */
     private long lastReadNumber = -1;
 
     private boolean refusingInput;
@@ -77,14 +77,14 @@ public final class ClientConnection {
 
     /** {@code chunkBytes} is the most that one read or write of the socket transfers. */
     public ClientConnection(
-            ServerState server, Consumer<Request> executor, Channel channel, int loopIndex, int chunkBytes) {
+            ServerState server, CommandDispatcher dispatcher, Channel channel, int loopIndex, int chunkBytes) {
         this.server = server;
-        this.executor = executor;
+        this.dispatcher = dispatcher;
         this.loop = server.getDataLoop(loopIndex);
         this.session = server.createSession(channel);
         this.task = loop.scheduler().registerTask(this::runSlice);
         this.account = server.getBudget().openAccount(() -> getLoop().execute(this::scheduleProgress));
-        this.reader = new RequestReader(this, server.getBudget(), account);
+        this.reader = new RequestReader(this, server.getBudget(), account, dispatcher);
         this.writer = new ReplyWriter(channel, account, loop.encoder(), chunkBytes);
         this.socket = new ClientSocket(server, this, channel, task, loop.pauses(), reader, writer);
         this.admission = new CommandAdmission(server, loop, socket, account, task::runSoon);
@@ -144,7 +144,7 @@ public final class ClientConnection {
     }
 
     /** Refuses the command that is being dispatched if the client should send it to another node. */
-    public void checkRedirect(Request request, long firstKeyToken, Redirector.Effect effect) {
+    void checkRedirect(Request request, long firstKeyToken, Redirector.Effect effect) {
         if (admission.hadFailure()) {
             session.redirectPolicy.recordFailure();
         }
@@ -170,11 +170,35 @@ public final class ClientConnection {
         if (first.getSequenceNumber() < firstRestartableNumber || hasReadBeforeWriteOfItsKey(first)) {
             return false;
         }
-        admission.prependReads(requests.stream()
+        admission.requeueReads(requests.stream()
                 .filter(request -> request.getSequenceNumber() >= first.getSequenceNumber())
                 .flatMap(request -> Stream.ofNullable(request.restartRead()))
                 .toList());
         return true;
+    }
+
+    /**
+     * Makes sure that {@code write} can start again, by restarting the later reads of its key. Returns false if that
+     * would reorder it or them with another command.
+     */
+    boolean tryRestartDependents(SingleKeyCommand write) {
+        UnansweredCommand firstRead = null;
+        for (UnansweredCommand request : requests.reversed()) {
+            if (request.getSequenceNumber() <= write.getSequenceNumber()) {
+                break;
+            }
+            if (!isHeldWrite(request) && request.hasToken(write.getRecord().getToken())) {
+                if (request.isWrite()) {
+                    return false;
+                }
+                firstRead = request;
+            }
+        }
+        return firstRead == null || tryRestartReads(firstRead);
+    }
+
+    private boolean isHeldWrite(UnansweredCommand request) {
+        return admission.hasHeldWrite() && request.equals(requests.peekLast());
     }
 
     /** Checks the commands from {@code first} on. It records a match in {@code firstRestartableNumber}, since such a read keeps asking. */
@@ -184,7 +208,7 @@ public final class ClientConnection {
             if (request.getSequenceNumber() < first.getSequenceNumber()) {
                 break;
             }
-            if (admission.hasHeldWrite() && request.equals(requests.peekLast())) {
+            if (isHeldWrite(request)) {
                 continue;
             }
             boolean conflicts = request.isWrite()
@@ -203,6 +227,23 @@ public final class ClientConnection {
     /** Holds back later commands until {@code request} is answered. */
     public void suspendDispatchUntilComplete(Request request) {
         blockingRequest = request;
+    }
+
+    /** Queues the command that is being dispatched for admission. {@code operation} is its first. */
+    void queueCommand(PendingCommand command, KeyOperation operation) {
+        admission.addCommand(command);
+        if (operation.isWrite() && mayNeedRestart()) {
+            admission.holdLastWrite();
+        }
+        if (operation.readsValue()) {
+            lastReadNumber = command.getSequenceNumber();
+        }
+    }
+
+    /** Orders {@code command}, which may read any key, after the earlier reads and before all later commands. */
+    void addBarrier(SingleKeyCommand command) {
+        blockingRequest = command;
+        firstRestartableNumber = requestCount;
     }
 
     public void closeWithError(Reply error) {
@@ -373,20 +414,14 @@ public final class ClientConnection {
     }
 
     private void executeRequest(Request request) {
-        executor.accept(request);
+        dispatcher.execute(request);
         if (!request.isDataCommand()) {
             stepsUntilClockRead = 0;
-        } else if (request.getCommand().keys().step() == 0) {
-            firstRestartableNumber = requestCount;
-        } else if (!request.isWrite()) {
-            lastReadNumber = requestCount - 1;
-        } else if (mayNeedReadRestart()) {
-            admission.holdLastWrite();
         }
     }
 
-    /** Returns whether an unanswered read has a poor estimate of its value's size, and would find no room for a large one. */
-    private boolean mayNeedReadRestart() {
+    /** Returns whether an unanswered command has a poor estimate of its value's size, and would find no room for a large one. */
+    private boolean mayNeedRestart() {
         return server.getBudget().hasWaiter()
                 && session.valueSizes.hasFewValues()
                 && requests.element().getSequenceNumber() <= lastReadNumber;

@@ -28,14 +28,26 @@ public record Command(String name, int arity, Category category, KeyLayout keys,
 
     /** The argument indexes of the keys. A negative {@code lastIndex} counts from the end. */
     public record KeyLayout(int firstIndex, int lastIndex, int step) {
-        static final KeyLayout NONE = new KeyLayout(0, 0, 0);
+        public static final KeyLayout NONE = new KeyLayout(0, 0, 0);
         public static final KeyLayout FIRST = new KeyLayout(1, 1, 1);
         public static final KeyLayout ALL = new KeyLayout(1, -1, 1);
         public static final KeyLayout PAIRS = new KeyLayout(1, -1, 2);
 
-        /** Returns the number of keys of a command that has at least one. */
+        boolean hasKeys() {
+            return step > 0;
+        }
+
+        /** Returns whether the command takes any number of keys, each in a group of {@code step} arguments. */
+        public boolean isVariadic() {
+            return lastIndex < 0;
+        }
+
+        boolean hasCompleteGroups(int argumentCount) {
+            return !isVariadic() || (argumentCount - firstIndex) % step == 0;
+        }
+
         int countKeys(int argumentCount) {
-            return lastIndex < 0 ? (argumentCount - firstIndex) / step : 1;
+            return isVariadic() ? (argumentCount - firstIndex) / step : hasKeys() ? 1 : 0;
         }
 
         boolean isKeyIndex(int index) {

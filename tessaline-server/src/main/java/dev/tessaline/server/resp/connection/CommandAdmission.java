@@ -9,9 +9,11 @@ import dev.tessaline.server.resp.limits.OperationWindow;
 import dev.tessaline.server.resp.protocol.BufferBudget;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +21,10 @@ import org.jspecify.annotations.Nullable;
  * as the {@link OperationWindow} allows. The connection parses nothing meanwhile, so an overloaded node slows its clients at their
  * sockets. Confined to the connection's loop.
  *
- * <p>The size of a value is known only once it is read. Reads that waited for more memory while they held some could deadlock, so one that
- * finds no room releases everything and starts again with what it has learned, together with the later reads of its connection. That
- * would reorder one of them with a later write of its key, so in that case it waits within its deadline instead.
+ * <p>The size of a value is known only once it is read. Operations that waited for more memory while they held some
+ * could deadlock, so one that finds no room releases everything and starts again with what it has learned. A read does so
+ * together with the later reads of its connection, and a write only if it has stored nothing yet. Where that would
+ * reorder a command with a later write of its key, the operation waits within its deadline instead.
  *
  * <p>An operation gets its deadline when it starts. Waiting behind operations that are served does not count. Waiting while its
  * replicas form no quorum does, here or in the socket, so a pipeline fails within one timeout of its arrival instead of one per command.
@@ -110,11 +113,11 @@ public final class CommandAdmission {
         return !commands.isEmpty();
     }
 
-    public void addCommand(PendingCommand command) {
+    void addCommand(PendingCommand command) {
         commands.addLast(command);
     }
 
-    /** Keeps the write that was added last from starting while operations run, so that the reads among them can start again. */
+    /** Keeps the write that was added last from starting while operations run, so that those can start again. */
     void holdLastWrite() {
         heldWrite = commands.peekLast();
     }
@@ -123,21 +126,35 @@ public final class CommandAdmission {
         return heldWrite != null;
     }
 
-    /** Removes {@code command} if it is pending. A write that has begun can fail while restarted reads are queued ahead of it. */
+    /** Removes {@code command} if it is pending. A command that has begun can fail while restarted ones are queued ahead of it. */
     void removeCommand(PendingCommand command) {
         if (command.equals(commands.peekFirst())) {
             commands.removeFirst();
             cancelWait();
-        } else if (command.equals(commands.peekLast())) {
-            commands.removeLast();
+        } else {
+            commands.removeLastOccurrence(command);
         }
     }
 
-    /** Makes {@code reads}, which include every pending read, the next commands. */
-    void prependReads(List<PendingCommand> reads) {
-        cancelWait();
+    /** Queues {@code reads} again, which are in order and include every later pending read. */
+    void requeueReads(List<PendingCommand> reads) {
         commands.removeAll(new HashSet<>(reads));
-        reads.reversed().forEach(commands::addFirst);
+        commands.addAll(reads);
+        sortQueue();
+    }
+
+    /** Queues a write again that has failed without any effect. */
+    void requeueWrite(PendingCommand write) {
+        commands.add(write);
+        sortQueue();
+    }
+
+    /** The oldest command must come first, since only it is sure to get memory. */
+    private void sortQueue() {
+        cancelWait();
+        commands = commands.stream()
+                .sorted(Comparator.comparingLong(PendingCommand::getSequenceNumber))
+                .collect(Collectors.toCollection(ArrayDeque::new));
         onProgress.run();
     }
 
@@ -203,10 +220,10 @@ public final class CommandAdmission {
                 && !socket.getProbe().tryFinish(nowNanos);
     }
 
-    /** Counts an operation of {@code command} that has acquired its part of the window, and returns its deadline. */
-    long beginOperation(PendingCommand command, KeyValueService service, long nowNanos) {
+    /** Counts an operation that has acquired its part of the window, and returns its deadline. */
+    long beginOperation(long countedWaitNanos, long nowNanos) {
         runningCount++;
-        return nowNanos + timeoutNanos - command.getCountedWaitNanos(service, nowNanos);
+        return nowNanos + timeoutNanos - countedWaitNanos;
     }
 
     /** Implements {@link PendingCommand#getCountedWaitNanos} for a command whose next operation is on {@code token}. */

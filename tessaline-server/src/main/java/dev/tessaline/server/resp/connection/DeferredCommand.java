@@ -21,6 +21,16 @@ record DeferredCommand(Request request, BooleanSupplier reservation, Runnable ha
     }
 
     @Override
+    public boolean canUndoLaterWrite() {
+        return false;
+    }
+
+    @Override
+    public long getSequenceNumber() {
+        return request.getSequenceNumber();
+    }
+
+    @Override
     public long getArrivalNanos() {
         return request.getArrivalNanos();
     }

@@ -1,8 +1,10 @@
 package dev.tessaline.server.resp.connection;
 
 import dev.tessaline.core.replication.EventTimeWrite;
+import dev.tessaline.server.resp.protocol.Arguments;
 import dev.tessaline.server.resp.protocol.CommandException;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** The ways in which a write states its expiry. */
 public enum ExpiryOption {
@@ -25,17 +27,14 @@ public enum ExpiryOption {
         this.relative = relative;
     }
 
-    static ExpiryOption parseName(Request request, int index) {
+    /** Returns the option that the argument at {@code index} names, or null. */
+    static @Nullable ExpiryOption findOption(Arguments arguments, int index) {
         for (ExpiryOption option : OPTIONS) {
-            if (request.getRawArguments().isKeyword(index, option.keyword)) {
+            if (arguments.isKeyword(index, option.keyword)) {
                 return option;
             }
         }
-        String name = request.getKeyword(index).toUpperCase(Locale.ROOT);
-        throw switch (name) {
-            case "NX", "XX", "GET", "KEEPTTL" -> CommandException.createConsensusError("the option " + name);
-            default -> CommandException.createSyntaxError();
-        };
+        return null;
     }
 
     boolean isRelative() {

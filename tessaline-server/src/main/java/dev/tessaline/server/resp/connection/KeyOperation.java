@@ -1,104 +1,260 @@
 package dev.tessaline.server.resp.connection;
 
 import dev.tessaline.core.replication.KeyRequest;
+import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.server.resp.connection.KeyCommand.Effect;
+import dev.tessaline.server.resp.connection.PendingCommand.Progress;
+import dev.tessaline.server.resp.protocol.BufferBudget;
+import dev.tessaline.server.resp.protocol.BufferBudget.Priority;
+import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.system.HeapPages;
 import org.jspecify.annotations.Nullable;
 
-/** The part of a {@link MultiKeyCommand} that the coordinator runs for one key. Pooled, and confined to one data loop. */
-@SuppressWarnings("NullAway.Init") // attach() sets the references before each use.
-final class KeyOperation extends KeyRequest {
-    /** How many keys of the command precede this one. */
-    int keyIndex;
-    /** What the operation holds of the window. */
-    int costBytes;
-    /** The length of the largest value for which a read has reserved memory. */
+/**
+ * What the coordinator runs for one key of a command. Whatever its kind, this class holds its part of the window, its
+ * deadline and the memory for the key's present value, and tells the coordinator whether its client has given up.
+ * Pooled, and confined to one data loop.
+ */
+@SuppressWarnings("NullAway.Init") // parseArguments() sets the references before each use.
+public abstract sealed class KeyOperation extends KeyRequest permits SingleKeyCommand, MultiKeyOperation {
+    /** The writes of a connection that holds less than this part of the buffers get memory like its oldest command. */
+    private static final int WRITE_PRIORITY_DIVISOR = 4;
+
+    ClientConnection connection;
+    /** The length of the largest value for which memory is reserved. */
     int readBytes;
 
-    private MultiKeyCommand command;
-    private CommandAdmission admission;
-    private int attemptId;
+    private Effect effect;
+    private ReplyFormat replyFormat;
+    private @Nullable ServiceCall<?> serviceCall;
+    private long earliestSendNanos;
     private long startNanos;
+    /** What the operation holds of the window. It is positive while the coordinator has the operation. */
+    private int costBytes;
 
-    void attach(MultiKeyCommand newCommand, CommandAdmission newAdmission, long nowNanos, long newDeadlineNanos) {
-        command = newCommand;
-        admission = newAdmission;
-        attemptId = newCommand.getAttemptId();
+    /** Makes the operation run {@code call} instead of being submitted, and returns the format of its reply. */
+    public final ReplyFormat prepareCall(ServiceCall<?> call) {
+        serviceCall = call;
+        return call;
+    }
+
+    /** Returns whether the connection has written the replies of all earlier commands. */
+    abstract boolean isOldest();
+
+    /** Returns whether the command no longer needs the outcome of this run. */
+    abstract boolean isOutcomeDiscarded();
+
+    /** Notes that the key's value has {@code valueBytes}, which exceeds the estimate. */
+    abstract void recordLargeValue(int valueBytes);
+
+    /** Returns true if the operation, which has found no memory for its value, should fail instead of waiting. */
+    abstract boolean tryAbortWait();
+
+    /** Receives the outcome once the window is released. {@code failure} is null after a success. */
+    abstract void handleOutcome(boolean keyExisted, @Nullable RequestException failure);
+
+    abstract void addToPool(DataLoop loop);
+
+    /** Sets everything but the key, which is the argument at {@code keyIndex}. */
+    final void parseArguments(Request request, KeyCommand definition, int keyIndex) {
+        connection = request.getConnection();
+        earliestSendNanos = request.getEarliestSendNanos();
+        prepareGet();
+        replyFormat = definition.parser().parseOperation(request, keyIndex, this);
+        if (definition.effect() == Effect.READ && getKind() != Kind.GET) {
+            throw new IllegalStateException(
+                    "the read '%s' has prepared an operation of kind %s".formatted(definition.name(), getKind()));
+        }
+        effect = getKind() == Kind.SET_NEWER ? Effect.IDEMPOTENT_WRITE : definition.effect();
+    }
+
+    final Effect getEffect() {
+        return effect;
+    }
+
+    public final boolean isWrite() {
+        return effect != Effect.READ;
+    }
+
+    /** Returns whether the operation is a read of its key, which can be discarded and repeated at any time. */
+    final boolean isRepeatableRead() {
+        return effect == Effect.READ && serviceCall == null;
+    }
+
+    /** Returns whether the operation normally needs the present value. Any other may need it on a retry. */
+    final boolean readsValue() {
+        return switch (getKind()) {
+            case GET -> serviceCall == null;
+            case UPDATE -> true;
+            case SET, SET_NEWER, DELETE -> false;
+        };
+    }
+
+    final @Nullable ServiceCall<?> findServiceCall() {
+        return serviceCall;
+    }
+
+    final boolean isRunning() {
+        return costBytes > 0;
+    }
+
+    final boolean repliesWithValue() {
+        return replyFormat.equals(ReplyFormat.VALUE);
+    }
+
+    final Reply formatReply(boolean keyExisted) {
+        return replyFormat.formatReply(this, keyExisted);
+    }
+
+    final int getValueLength() {
+        return Math.max(0, getRecord().getValueLength());
+    }
+
+    public final long getEarliestSendNanos() {
+        return earliestSendNanos;
+    }
+
+    /** Implements {@link PendingCommand#getCountedWaitNanos} for a command whose next operation this is. */
+    final long getCountedWaitNanos(KeyValueService service, long arrivalNanos, long nowNanos) {
+        return connection
+                .getAdmission()
+                .getCountedWaitNanos(service, getRecord().getToken(), isWrite(), arrivalNanos, nowNanos);
+    }
+
+    /**
+     * Acquires a part of the window and sets the deadline. After STARTED the caller must call {@link #submitTo}.
+     *
+     * @param valueBytes what the operation is likely to exchange with one replica, beyond its key
+     */
+    final Progress tryBegin(KeyValueService service, int valueBytes, long arrivalNanos, long nowNanos) {
+        CommandAdmission admission = connection.getAdmission();
+        costBytes = admission.getShare().tryAcquire(getRecord().getKeyLength() + valueBytes);
+        if (costBytes == 0) {
+            return admission.getWindowWait();
+        }
         startNanos = nowNanos;
-        setDeadlineNanos(newDeadlineNanos);
+        setDeadlineNanos(admission.beginOperation(getCountedWaitNanos(service, arrivalNanos, nowNanos), nowNanos));
+        return Progress.STARTED;
     }
 
-    /** Returns the memory that is reserved for a value of {@code readBytes}. */
-    int getReservedBytes() {
-        return HeapPages.getPaddedBytes(readBytes);
-    }
-
-    /** Returns the operation to the pool of {@code loop}. */
-    @SuppressWarnings("NullAway") // An idle operation must not keep a request or a connection from being collected.
-    void recycle(DataLoop loop) {
-        command = null;
-        admission = null;
-        getRecord().setAbsent();
-        readBytes = 0;
-        loop.operationPool().release(this);
-    }
-
-    @Override
-    public boolean hasClientGivenUp(long nowNanos) {
-        return admission.hasClientGivenUp(command.getEarliestSendNanos(), nowNanos);
-    }
-
-    @Override
-    public boolean isOnlyRequestOfClient() {
-        return admission.getRunningCount() == 1;
-    }
-
-    @Override
-    public boolean isProbingClient(long nowNanos) {
-        return admission.isProbingClient(command.getEarliestSendNanos(), nowNanos);
-    }
-
-    @Override
-    public int getMaxReadBytes() {
-        return Math.max(1, readBytes);
-    }
-
-    @Override
-    public void reserveReadBytes(int valueBytes, Completion completion) {
-        admission.awaitRoom(
-                () -> !isAbandoned() && command.tryGrowOperation(this, valueBytes),
-                () -> isAbandoned() || command.tryAbortAttempt(),
-                getDeadlineNanos(),
-                completion);
-    }
-
-    @Override
-    public void onSuccess(boolean keyExisted) {
-        if (finish(null)) {
-            command.handleResult(this, keyExisted);
+    final void submitTo(KeyValueService service, boolean hasKey) {
+        if (hasKey) {
+            connection.getAdmission().getLoop().hotKeys().countOperation(getRecord(), isWrite());
+        }
+        if (serviceCall == null) {
+            service.submit(this);
+        } else {
+            serviceCall.start(service, this);
         }
     }
 
     @Override
-    public void onFailure(RequestException cause) {
-        if (finish(cause)) {
-            command.handleFailure(this, cause);
-        }
+    public final void onSuccess(boolean keyExisted) {
+        finish(keyExisted, null);
     }
 
-    /** Returns whether the command still needs the outcome. */
-    private boolean finish(@Nullable RequestException failure) {
-        admission.finishOperation(getKind() != Kind.GET, costBytes, startNanos, failure);
-        if (isAbandoned()) {
-            admission.getAccount().release(getReservedBytes());
-            recycle(admission.getLoop());
+    @Override
+    public final void onFailure(RequestException cause) {
+        finish(false, cause);
+    }
+
+    private void finish(boolean keyExisted, @Nullable RequestException failure) {
+        connection.getAdmission().finishOperation(isWrite(), costBytes, startNanos, failure);
+        costBytes = 0;
+        handleOutcome(keyExisted, failure);
+    }
+
+    @Override
+    public final boolean hasClientGivenUp(long nowNanos) {
+        return connection.getAdmission().hasClientGivenUp(earliestSendNanos, nowNanos);
+    }
+
+    @Override
+    public final boolean isProbingClient(long nowNanos) {
+        return connection.getAdmission().isProbingClient(earliestSendNanos, nowNanos);
+    }
+
+    @Override
+    public final boolean isOnlyRequestOfClient() {
+        return connection.getAdmission().getRunningCount() == 1;
+    }
+
+    /** A write holds the present value only while it runs, so the window bounds the small ones. */
+    @Override
+    public final int getMaxReadBytes() {
+        return Math.max(readBytes, isWrite() ? RecordBuffer.MAX_REUSED_VALUE_BYTES : 1);
+    }
+
+    @Override
+    public final void reserveReadBytes(int valueBytes, Completion completion) {
+        recordLargeValue(valueBytes);
+        connection
+                .getAdmission()
+                .awaitRoom(() -> tryGrow(valueBytes), this::tryAbortWait, getDeadlineNanos(), completion);
+    }
+
+    /** Lets the running operation read a value of {@code valueBytes}, if the buffers and the window have room now. */
+    final boolean tryGrow(int valueBytes) {
+        // The failure of a write that may be applied would fail the other requests of its batch too.
+        if (!isWrite() && isOutcomeDiscarded()) {
             return false;
         }
-        return true;
+        CommandAdmission admission = connection.getAdmission();
+        if (!tryReserveValue(valueBytes, Priority.RUNNING)) {
+            admission.getShare().recordMemoryShortage();
+            return false;
+        }
+        int newCostBytes = admission.getShare().tryGrow(costBytes, valueBytes);
+        costBytes = Math.max(costBytes, newCostBytes);
+        return newCostBytes > 0;
     }
 
-    private boolean isAbandoned() {
-        return attemptId != command.getAttemptId();
+    /** The oldest command of a connection gets room for a small value even from a full budget. */
+    boolean tryReserveValue(int valueBytes, Priority priorityIfOldest) {
+        if (valueBytes <= readBytes) {
+            return true;
+        }
+        boolean oldest = isOldest();
+        BufferBudget.Account account = connection.getAccount();
+        // A running write often cannot start again, and must not time out behind an earlier command that has.
+        boolean urgent = oldest
+                || (isWrite()
+                        && isRunning()
+                        && account.getUsedBytes() < account.getMaxBytes() / WRITE_PRIORITY_DIVISOR);
+        if (oldest && valueBytes <= RecordBuffer.MAX_REUSED_VALUE_BYTES) {
+            setReadBytes(valueBytes);
+        } else if (account.tryReserve(
+                HeapPages.getGrowthBytes(readBytes, valueBytes), urgent ? priorityIfOldest : Priority.PIPELINED)) {
+            readBytes = valueBytes;
+        }
+        return readBytes == valueBytes;
+    }
+
+    /** Changes the reservation, even beyond the budget. */
+    final void setReadBytes(int byteCount) {
+        if (byteCount != readBytes) {
+            connection.getAccount().resize(HeapPages.getPaddedBytes(readBytes), HeapPages.getPaddedBytes(byteCount));
+            readBytes = byteCount;
+        }
+    }
+
+    /** Drops the values in the arguments and the result, and releases the memory for the present value. */
+    final void releaseValues() {
+        getRecord().setAbsent();
+        releaseUpdate();
+        setReadBytes(0);
+    }
+
+    /** The coordinator can still use a service call that has ended, so its operation is not reused. */
+    @SuppressWarnings("NullAway") // An idle operation must not keep a closed connection from being collected.
+    final void returnToPool() {
+        releaseValues();
+        if (serviceCall == null) {
+            addToPool(connection.getAdmission().getLoop());
+        }
+        connection = null;
     }
 }

@@ -21,6 +21,9 @@ interface PendingCommand {
     /** Fails a command that has waited too long. */
     void refuse(RequestException cause);
 
+    /** Returns how many commands of the connection precede this one. */
+    long getSequenceNumber();
+
     long getArrivalNanos();
 
     /** Returns the earliest time at which the client may have sent the first byte of the command. */
@@ -32,9 +35,7 @@ interface PendingCommand {
     }
 
     /** Returns whether the command could undo a later write if it ran late. A report cannot. */
-    default boolean canUndoLaterWrite() {
-        return false;
-    }
+    boolean canUndoLaterWrite();
 
     /** Returns whether its connection has written all earlier replies. */
     boolean isOldest();

@@ -35,8 +35,7 @@ public final class Request implements UnansweredCommand, Redirector.DataCommand 
 
     private final Arguments arguments = new Arguments();
     private final WriteOptions options = new WriteOptions();
-    private final MultiKeyRead keyRead = new MultiKeyRead(this);
-    private final MultiKeyWrite keyWrite = new MultiKeyWrite(this);
+    private final MultiKeyCommand multiKeyCommand = new MultiKeyCommand(this);
 
     @SuppressWarnings("NullAway.Init") // begin() sets it before each use.
     private ClientConnection connection;
@@ -51,10 +50,9 @@ public final class Request implements UnansweredCommand, Redirector.DataCommand 
     private long promisedBytes;
 
     private boolean resp3;
-    private boolean readsKeys;
     private boolean complete;
     private @Nullable Runnable endListener;
-    /** Null in a complete request if {@code keyRead} has the reply. */
+    /** Null in a complete request if {@code multiKeyCommand} has the reply. */
     private @Nullable Reply reply;
 
     /** Hands the request, whose arguments are parsed, to its connection. */
@@ -66,7 +64,6 @@ public final class Request implements UnansweredCommand, Redirector.DataCommand 
         earliestSendNanos = newEarliestSendNanos;
         resp3 = connection.getSession().resp3;
         timer = null;
-        readsKeys = false;
         complete = false;
         promisedBytes = 0;
         reservedBytes = OVERHEAD_BYTES + arguments.getSizeBytes();
@@ -186,20 +183,13 @@ public final class Request implements UnansweredCommand, Redirector.DataCommand 
         getSession().resp3 = useResp3;
     }
 
-    /** See {@link MultiKeyRead#readKeys}. */
-    public void readKeys(boolean withValues) {
-        keyRead.readKeys(withValues);
-        readsKeys = true;
-    }
-
-    /** See {@link MultiKeyWrite#writeKeys}. */
-    public void writeKeys(boolean deletesKeys) {
-        keyWrite.writeKeys(deletesKeys);
+    MultiKeyCommand getMultiKeyCommand() {
+        return multiKeyCommand;
     }
 
     @Override
     public LongStream streamTokens() {
-        if (!isDataCommand() || getCommand().keys().step() == 0) {
+        if (!isDataCommand()) {
             return LongStream.empty();
         }
         Command.KeyLayout layout = getCommand().keys();
@@ -214,12 +204,11 @@ public final class Request implements UnansweredCommand, Redirector.DataCommand 
 
     @Override
     public @Nullable PendingCommand restartRead() {
-        if (!readsKeys) {
+        if (!multiKeyCommand.tryRestartRead()) {
             return null;
         }
         complete = false;
-        keyRead.restart();
-        return keyRead;
+        return multiKeyCommand;
     }
 
     /** Returns empty options, into which a write parses its own. */
@@ -327,7 +316,7 @@ public final class Request implements UnansweredCommand, Redirector.DataCommand 
     public void writeReply(ReplyWriter writer, ClientMetrics metrics) {
         writer.selectProtocol(resp3);
         if (reply == null) {
-            keyRead.writeValues(writer);
+            multiKeyCommand.writeValues(writer);
             return;
         }
         writer.writeReply(reply);
@@ -345,9 +334,7 @@ public final class Request implements UnansweredCommand, Redirector.DataCommand 
                 slowLog.recordCommand(getSession(), getCommand(), getArguments(), durationNanos);
             }
         }
-        if (readsKeys) {
-            keyRead.release();
-        }
+        multiKeyCommand.release();
         returnToPool(0);
     }
 
@@ -368,9 +355,7 @@ public final class Request implements UnansweredCommand, Redirector.DataCommand 
     @Override
     public void abandon() {
         notifyEnd();
-        keyRead.release();
-        keyRead.beginAttempt();
-        keyWrite.beginAttempt();
+        multiKeyCommand.release();
         reply = null;
         if (isDataCommand()) {
             arguments.clear();

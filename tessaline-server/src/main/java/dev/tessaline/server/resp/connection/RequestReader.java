@@ -23,10 +23,14 @@ final class RequestReader implements PendingCommand {
     private long arrivalNanos;
     private long earliestSendNanos;
 
-    RequestReader(ClientConnection connection, BufferBudget budget, BufferBudget.Account account) {
+    RequestReader(
+            ClientConnection connection,
+            BufferBudget budget,
+            BufferBudget.Account account,
+            RequestParser.KeyLayouts keyLayouts) {
         this.connection = connection;
         this.inputs = new InputQueue(budget, connection.getLoop(), connection::scheduleProgress);
-        this.parser = new RequestParser(account);
+        this.parser = new RequestParser(account, keyLayouts);
         this.uploads = new UploadMonitor(connection.getLoop(), parser, account);
     }
 
@@ -153,6 +157,17 @@ final class RequestReader implements PendingCommand {
     @Override
     public long getCountedWaitNanos(KeyValueService service, long nowNanos) {
         return service.getCountedWaitNanos(connection.getSocket().getEarliestArrivalNanos(arrivalNanos), nowNanos);
+    }
+
+    /** The request that is being parsed follows all others. */
+    @Override
+    public long getSequenceNumber() {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
+    public boolean canUndoLaterWrite() {
+        return false;
     }
 
     /** Returns when the input that was parsed last arrived. */

@@ -24,6 +24,10 @@ sealed interface UnansweredCommand permits Request, SingleKeyCommand {
     /** Returns the tokens of the keys of a read or write, and none for any other command. */
     LongStream streamTokens();
 
+    default boolean hasToken(long token) {
+        return streamTokens().anyMatch(candidate -> candidate == token);
+    }
+
     boolean isWrite();
 
     /** Discards the outcome of a read of keys, and returns the read for another admission. Returns null for any other command. */

@@ -22,13 +22,8 @@ public final class HotKeyMonitor {
 
     public void countOperation(RecordBuffer record, boolean isWrite) {
         if (!counters.isEmpty()) {
-            countOperation(record.toKey(), isWrite);
-        }
-    }
-
-    public void countOperation(Key key, boolean isWrite) {
-        for (int index = 0; index < counters.size(); index++) {
-            counters.get(index).countOperation(key, isWrite);
+            Key key = record.toKey();
+            counters.forEach(counter -> counter.countOperation(key, isWrite));
         }
     }
 

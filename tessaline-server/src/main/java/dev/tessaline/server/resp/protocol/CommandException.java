@@ -16,12 +16,6 @@ public final class CommandException extends RuntimeException {
         return new CommandException("ERR wrong number of arguments for '%s' command".formatted(commandName));
     }
 
-    public static CommandException createConsensusError(String feature) {
-        return new CommandException(
-                "ERR %s is not supported: an atomic read-modify-write needs consensus, which Tessaline does not run"
-                        .formatted(feature));
-    }
-
     public Reply toReply() {
         return Reply.ofError(Objects.requireNonNull(getMessage()));
     }

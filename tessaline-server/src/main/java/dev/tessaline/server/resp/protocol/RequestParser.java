@@ -6,7 +6,6 @@ import dev.tessaline.server.resp.protocol.BufferBudget.Priority;
 import dev.tessaline.server.system.HeapPages;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * Decodes the requests of one connection from input that is split at arbitrary points. Confined to that connection's
@@ -30,12 +29,10 @@ public final class RequestParser {
     private static final int MAX_UNRESERVED_BYTES = 4 << 10;
     /** A request that holds more memory than this does not wait for that of other connections, because they could deadlock. */
     private static final int MAX_WAITING_REQUEST_BYTES = 16 << 10;
-    /** The later pairs of an MSET may exceed the earlier ones by this part. */
+    /** The later pairs of keys and values may exceed the earlier ones by this part. */
     private static final int PAIR_VARIATION_DIVISOR = 16;
     /** The later keys of a list may exceed the earlier ones by this part. */
     private static final int KEY_VARIATION_DIVISOR = 4;
-
-    private static final List<String> KEY_LIST_COMMANDS = List.of("mget", "exists", "del", "unlink");
 
     /** The estimate for the unread arguments of any other command claims at most this part of the budget. */
     private static final int MAX_ESTIMATE_DIVISOR = 8;
@@ -45,7 +42,15 @@ public final class RequestParser {
     private static final int CRLF_LITTLE_ENDIAN = '\n' << Byte.SIZE | '\r';
     private static final int NO_ARGUMENT = -1;
 
+    /** Tells how the arguments of a command repeat, which predicts their total size. */
+    @FunctionalInterface
+    public interface KeyLayouts {
+        /** Returns 0 unless the first of {@code arguments} names a command that takes any number of keys. */
+        int getArgumentsPerKey(Arguments arguments);
+    }
+
     private final BufferBudget.Account account;
+    private final KeyLayouts keyLayouts;
     private byte[] line = new byte[SHORT_LINE_BYTES];
     private int lineLength;
     private boolean discarding;
@@ -56,11 +61,8 @@ public final class RequestParser {
     /** The length of an argument that is announced but not allocated. */
     private int awaitedLength = NO_ARGUMENT;
 
-    /** The values of the present MSET so far, including an awaited one, or -1 for another command. */
-    private int msetValueCount = -1;
-
-    /** The keys of the present list so far, including an awaited one, or -1 for another command. */
-    private int listedKeyCount = -1;
+    /** See {@link KeyLayouts}. It is valid while the parser awaits memory. */
+    private int argumentsPerKey;
 
     private int announcedCount;
     private long sizeBytes;
@@ -71,7 +73,8 @@ public final class RequestParser {
     /** Whether the present request reserves each argument only when it is announced. */
     private boolean estimateReleased;
 
-    public RequestParser(BufferBudget.Account account) {
+    public RequestParser(BufferBudget.Account account, KeyLayouts keyLayouts) {
+        this.keyLayouts = keyLayouts;
         this.account = account;
     }
 
@@ -144,13 +147,11 @@ public final class RequestParser {
     /** A request that has begun cannot wait for more memory, so one of equal pairs or keys reserves them all, however large they are. */
     private long estimateLaterBytes(long argumentBytes) {
         long maxLaterBytes = Math.min(MAX_REQUEST_BYTES, account.getMaxBytes()) - sizeBytes;
-        if (msetValueCount > 0) {
-            long laterBytes = sizeBytes / msetValueCount * (remainingArgumentCount / 2);
-            return Math.min(laterBytes + laterBytes / PAIR_VARIATION_DIVISOR, maxLaterBytes);
-        }
-        if (listedKeyCount > 0) {
-            long laterBytes = sizeBytes / listedKeyCount * (remainingArgumentCount - 1);
-            return Math.min(laterBytes + laterBytes / KEY_VARIATION_DIVISOR, maxLaterBytes);
+        int keyCount = argumentsPerKey == 0 ? 0 : (announcedCount - 1) / argumentsPerKey;
+        if (keyCount > 0) {
+            long laterBytes = sizeBytes / keyCount * Math.ceilDiv(remainingArgumentCount - 1, argumentsPerKey);
+            int variationDivisor = argumentsPerKey == 1 ? KEY_VARIATION_DIVISOR : PAIR_VARIATION_DIVISOR;
+            return Math.min(laterBytes + laterBytes / variationDivisor, maxLaterBytes);
         }
         int laterCount = Math.max(0, remainingArgumentCount - 1 - MAX_OPTION_ARGUMENTS);
         return Math.min(argumentBytes * laterCount, account.getMaxBytes() / MAX_ESTIMATE_DIVISOR);
@@ -185,11 +186,7 @@ public final class RequestParser {
             }
         }
         if (isAwaitingMemory()) {
-            msetValueCount = arguments.getCount() > 0 && arguments.isKeyword(0, "mset") ? arguments.getCount() / 2 : -1;
-            listedKeyCount = arguments.getCount() > 0
-                            && KEY_LIST_COMMANDS.stream().anyMatch(name -> arguments.isKeyword(0, name))
-                    ? arguments.getCount()
-                    : -1;
+            argumentsPerKey = arguments.getCount() > 0 ? keyLayouts.getArgumentsPerKey(arguments) : 0;
         }
         return false;
     }

@@ -21,7 +21,7 @@ class RequestParserTest {
 
     @Test
     void discardedRequestReleasesItsMemory() throws ProtocolException {
-        RequestParser closingParser = new RequestParser(budget.openAccount());
+        RequestParser closingParser = createParser(budget.openAccount());
         ByteBuf input = Unpooled.copiedBuffer("*1\r\n$900000\r\nx", StandardCharsets.US_ASCII);
         assertThat(closingParser.readRequest(input, new Arguments(), true)).isFalse();
         assertThat(closingParser.tryResume(true)).isTrue();
@@ -95,7 +95,7 @@ class RequestParserTest {
         String value = "x".repeat(200 << 10);
         ByteBuf input = Unpooled.copiedBuffer(
                 TestServer.encodeCommand("MSET", "a", value, "b", value, "c", value), StandardCharsets.US_ASCII);
-        RequestParser parser = new RequestParser(budget.openAccount());
+        RequestParser parser = createParser(budget.openAccount());
         Arguments arguments = new Arguments();
         BufferBudget.Account other = budget.openAccount();
         other.reserve(600 << 10);
@@ -115,7 +115,7 @@ class RequestParserTest {
         String key = "$100\r\n" + "k".repeat(100) + "\r\n";
         ByteBuf input =
                 Unpooled.copiedBuffer("*4001\r\n$6\r\nEXISTS\r\n" + key.repeat(4000), StandardCharsets.US_ASCII);
-        RequestParser parser = new RequestParser(budget.openAccount());
+        RequestParser parser = createParser(budget.openAccount());
         Arguments arguments = new Arguments();
 
         boolean waiting = false;
@@ -131,7 +131,7 @@ class RequestParserTest {
         BufferBudget crowdedBudget = new BufferBudget(1 << 20, 1000);
         BufferBudget.Account other = crowdedBudget.openAccount();
         other.reserve(2 << 20);
-        RequestParser parser = new RequestParser(crowdedBudget.openAccount());
+        RequestParser parser = createParser(crowdedBudget.openAccount());
         ByteBuf input = Unpooled.copiedBuffer("ECHO " + "x".repeat(60_000) + "\r\n", StandardCharsets.US_ASCII);
         Arguments arguments = new Arguments();
 
@@ -176,6 +176,11 @@ class RequestParserTest {
                 .hasMessageContaining(error));
     }
 
+    private static RequestParser createParser(BufferBudget.Account account) {
+        return new RequestParser(
+                account, arguments -> arguments.isKeyword(0, "mset") ? 2 : arguments.isKeyword(0, "exists") ? 1 : 0);
+    }
+
     private List<String> createRequest() {
         return Stream.generate(() -> {
                     byte[] bytes = new byte[random.nextInt(20)];
@@ -194,7 +199,7 @@ class RequestParserTest {
 
     /** A refused request appears as its error code. */
     private List<List<String>> parseInPieces(String input, BufferBudget.Account account) throws ProtocolException {
-        RequestParser parser = new RequestParser(account);
+        RequestParser parser = createParser(account);
         ByteBuf bytes = Unpooled.wrappedBuffer(input.getBytes(StandardCharsets.ISO_8859_1));
         List<List<String>> requests = new ArrayList<>();
         Arguments arguments = new Arguments();
