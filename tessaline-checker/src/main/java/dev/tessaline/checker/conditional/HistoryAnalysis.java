@@ -82,7 +82,7 @@ final class HistoryAnalysis {
                     && observer.guard instanceof Guard.Equal(Value value)
                     && !value.isAbsent()
                     && resolved.add(observer)) {
-                for (Step cause : new Step[] {resolveWrite(observer, value), resolveAppend(observer, value)}) {
+                for (Step cause : new Step[] {resolveSource(observer, value), resolveAppend(observer, value)}) {
                     if (cause != null) {
                         cause.required = true;
                         cause.deadlineTick = Math.min(cause.deadlineTick, observer.deadlineTick);
@@ -93,25 +93,31 @@ final class HistoryAnalysis {
         }
     }
 
-    private @Nullable Step resolveWrite(Step observer, Value value) throws NoOrderException {
+    private @Nullable Step resolveSource(Step observer, Value value) throws NoOrderException {
+        Step source;
         if (values.absent.mayGrowTo(value, maxIncrease) && (maxIncrease > 0 || value.head.isAbsent())) {
-            return null;
+            source = value.firstToken == null ? null : findAppend(observer, value.firstToken);
+        } else {
+            source = selectOnlyCause(observer, findWrites(value), "no SET can have started the value of");
         }
-        Step write = selectOnlyCause(observer, findWrites(value), "no SET can have started the value of");
-        if (write != null) {
-            observer.source = write;
-            write.dependentCount++;
-            write.lastDependentCallTick = Math.max(write.lastDependentCallTick, observer.getCall().callTick);
+        if (source != null) {
+            observer.source = source;
+            source.dependentCount++;
+            source.lastDependentCallTick = Math.max(source.lastDependentCallTick, observer.getCall().callTick);
         }
-        return write;
+        return source;
+    }
+
+    private @Nullable Step findAppend(Step observer, String token) throws NoOrderException {
+        return selectOnlyCause(
+                observer, appendsByToken.getOrDefault(token, List.of()), "no APPEND can have added a token of");
     }
 
     private @Nullable Step resolveAppend(Step observer, Value value) throws NoOrderException {
         if (value.prefix == null) {
             return null;
         }
-        Step append = selectOnlyCause(
-                observer, appendsByToken.getOrDefault(value.text, List.of()), "no APPEND can have ended the value of");
+        Step append = findAppend(observer, value.text);
         if (append != null) {
             if (!append.guard.admitsValue(value.prefix)) {
                 throw new NoOrderException(

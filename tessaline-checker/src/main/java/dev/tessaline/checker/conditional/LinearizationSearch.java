@@ -10,7 +10,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +28,19 @@ import org.jspecify.annotations.Nullable;
  *   <li>A configuration is skipped if an equal one that has used fewer uncertain steps was visited.
  *   <li>An uncertain INCRBY or APPEND is tried only if it leads towards the guard of another step.
  * </ul>
+ *
+ * <p>An early wrong choice can hide behind exponentially many later ones. So a search without progress returns to a random
+ * ancestor, and goes on with perturbed preferences. It keeps the configurations that have failed, and so stays complete.
  */
 final class LinearizationSearch {
     /** The limit on the configurations that are visited without meeting a further deadline. */
     private static final int MAX_VISITS_WITHOUT_PROGRESS = 2_000_000;
 
+    private static final int VISITS_PER_RESTART = 2000;
+    private static final int MAX_RESTART_DEPTH_BITS = 10;
+    private static final int MAX_RANK_NOISE = 6;
+
+    private final SplittableRandom random = new SplittableRandom(1);
     private final ValueTable values;
     private final long maxIncrease;
     private final Step expiry;
@@ -45,6 +55,7 @@ final class LinearizationSearch {
     private final List<List<Step>> uncertainGroups;
 
     private final Map<Configuration, List<int[]>> visitedUseCounts = new HashMap<>();
+    private int rankNoise;
 
     /**
      * @param firstIndex the index of the first step that is not done
@@ -67,7 +78,7 @@ final class LinearizationSearch {
         /** The number of steps that were taken from each group of uncertain steps. Nodes share the array. */
         final int[] useCounts;
 
-        /** The number of steps that are not done and depend on the last write. */
+        /** The number of steps that are not done and have a source that is done. */
         final int dependentCount;
 
         @Nullable
@@ -134,8 +145,12 @@ final class LinearizationSearch {
             if (node.configuration.firstIndex > furthestIndex) {
                 furthestIndex = node.configuration.firstIndex;
                 visitCount = 0;
+                rankNoise = 0;
             }
             if (node.remainingMoves == null) {
+                if (visitCount % VISITS_PER_RESTART == VISITS_PER_RESTART - 1) {
+                    node = returnToAncestor(node);
+                }
                 node.remainingMoves = findMoves(node);
                 if (++visitCount > MAX_VISITS_WITHOUT_PROGRESS) {
                     throw new NoOrderException(
@@ -160,6 +175,19 @@ final class LinearizationSearch {
             }
         }
         return order.reversed();
+    }
+
+    /** The nodes on the way have not failed, so they may be visited again. */
+    private Node returnToAncestor(Node descendant) {
+        rankNoise = random.nextInt(MAX_RANK_NOISE + 1);
+        Node node = descendant;
+        for (int depth = random.nextInt(2 << random.nextInt(MAX_RESTART_DEPTH_BITS));
+                depth > 0 && node.parent != null;
+                depth--) {
+            Objects.requireNonNull(visitedUseCounts.get(node.configuration)).remove(node.useCounts);
+            node = node.parent;
+        }
+        return node;
     }
 
     /** Returns false if a visited node has the same configuration and has used no more of any group. */
@@ -212,6 +240,10 @@ final class LinearizationSearch {
             moves.add(new Move(expiry, false, -1, rankStep(node, expiry, first)));
         }
         addUncertainMoves(node, pending, moves);
+        if (rankNoise > 0) {
+            moves.replaceAll(move ->
+                    new Move(move.step, move.omitted, move.groupIndex, move.rank + random.nextInt(rankNoise + 1)));
+        }
         moves.sort(Comparator.comparingInt(Move::rank));
         return moves.reversed();
     }
@@ -281,8 +313,8 @@ final class LinearizationSearch {
                 || (step.predecessor != null && !configuration.isDone(step.predecessor))) {
             return false;
         }
-        return !(step.effect instanceof Step.Write)
-                || (node.dependentCount == (step.source == null ? 0 : 1) && canServeDependents(configuration, step));
+        return (!(step.effect instanceof Step.Write) || node.dependentCount == (step.source == null ? 0 : 1))
+                && canServeDependents(configuration, step);
     }
 
     /** Returns false if a step that needs another value is due before the last dependent of {@code write} is called. */
@@ -331,10 +363,9 @@ final class LinearizationSearch {
         }
         Value value = move.omitted ? previous.value : computeResult(step, previous.value);
         boolean expiring = previous.expiring;
-        int dependentCount = node.dependentCount - (step.source == null ? 0 : 1);
+        int dependentCount = node.dependentCount - (step.source == null ? 0 : 1) + step.dependentCount;
         if (!move.omitted && step.effect instanceof Step.Write write) {
             expiring = write.expiring();
-            dependentCount = step.dependentCount;
         }
         return new Node(
                 node, move, new Configuration(firstIndex, doneOffsets, value, expiring), useCounts, dependentCount);

@@ -34,7 +34,7 @@ final class Step {
     /** The tick before which the step takes place, if it does. */
     long deadlineTick;
 
-    /** The only write from which the value in this step's guard can stem, if the analysis found one. */
+    /** The only SET, or else first APPEND, from which the value in this step's guard can stem, if there is one. */
     @Nullable
     Step source;
 

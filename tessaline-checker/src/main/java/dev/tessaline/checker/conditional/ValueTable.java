@@ -2,6 +2,7 @@ package dev.tessaline.checker.conditional;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ final class ValueTable {
         final String text;
 
         final Value head;
+        final @Nullable String firstToken;
         final long length;
 
         /** What an INCRBY adds to, which is 0 for an absent key. */
@@ -31,6 +33,7 @@ final class ValueTable {
             this.prefix = prefix;
             this.text = text;
             this.head = prefix == null ? this : prefix.head;
+            this.firstToken = prefix == null ? null : Objects.requireNonNullElse(prefix.firstToken, text);
             this.length = text.length() + (prefix == null ? 0 : prefix.length);
             this.number = prefix != null
                     ? OptionalLong.empty()
