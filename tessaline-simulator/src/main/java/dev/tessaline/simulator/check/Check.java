@@ -20,6 +20,12 @@ public enum Check {
     STALE_QUORUM,
     /** No timing of a store satisfies the store rule and is absent from a present query quorum. */
     LOST_STORE,
+    /** Once a replica has stored a proposal, every quorum holds its ballot as a promise, or a later one. */
+    LOST_PROMISE,
+    /** A write under a revision condition fails if the key has changed since that revision was read. */
+    REVISION_CONDITION,
+    /** Every attempt of a write with a request id that succeeds gets the same reply. */
+    REPEATED_REQUEST,
     /** A scan lists every key that has a value throughout it, and no key that has none. */
     SCAN_COMPLETENESS,
     /** A backup of a range holds every write that completed before it began, or a later one. */
@@ -44,6 +50,8 @@ public enum Check {
     CLEANUP,
     /** Once replicas converge, expired values and the tombstones of keys without reports leave every disk. */
     TOMBSTONES_PURGED,
+    /** Once replicas converge, no disk keeps an open promise or a placeholder. */
+    PROMISES_CLOSED,
     /** The feature level rises only after every member has been upgraded. */
     FEATURE_LEVEL,
     /** Concurrent and repeated runs of {@code init} create exactly one cluster. */

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What clients have been told about one key, and which versions of it have reached which disks. */
 final class KeyTracker {
@@ -20,6 +21,7 @@ final class KeyTracker {
     private Version completedVersion = NO_VERSION;
     private Version highestPurgeableVersion = NO_VERSION;
     private Version highestTombstoneVersion = NO_VERSION;
+    private Version highestProposedBallot = NO_VERSION;
     private List<Vote> votes;
     private List<Quorum> quorums;
     private long voteChangeCount;
@@ -39,18 +41,34 @@ final class KeyTracker {
         quorums = Quorum.findQuorums(votes);
         voteChangeCount++;
         VersionedValue value = changedNode.getStoredValue(key);
-        versionsAtVoteChange.put(changedNode, value == null ? NO_VERSION : value.version());
+        versionsAtVoteChange.put(
+                changedNode, value == null ? NO_VERSION : value.version().withoutFlags());
         return true;
     }
 
+    /** A placeholder is no write, so it counts neither as a copy nor as a delete. */
     void recordStore(SimulatedNode node, VersionedValue value) {
-        highestStoredVersions.merge(node, value.version(), KeyTracker::selectHigher);
+        if (value.isPlaceholder()) {
+            return;
+        }
+        Version version = value.version().withoutFlags();
+        highestStoredVersions.merge(node, version, KeyTracker::selectHigher);
         if (value.isTombstone()) {
-            highestTombstoneVersion = selectHigher(highestTombstoneVersion, value.version());
+            highestTombstoneVersion = selectHigher(highestTombstoneVersion, version);
         }
         if (value.isTombstone() || value.expiresAtMillis() != VersionedValue.NO_EXPIRY) {
-            highestPurgeableVersion = selectHigher(highestPurgeableVersion, value.version());
+            highestPurgeableVersion = selectHigher(highestPurgeableVersion, version);
         }
+    }
+
+    void recordProposal(Version ballot) {
+        highestProposedBallot = selectHigher(highestProposedBallot, ballot);
+    }
+
+    /** Returns the ballot that every quorum must know, unless a purge may have erased it with a later tombstone. */
+    @Nullable
+    Version getRequiredPromise() {
+        return highestProposedBallot.compareTo(highestPurgeableVersion) > 0 ? highestProposedBallot : null;
     }
 
     void recordCompletion(Version version) {

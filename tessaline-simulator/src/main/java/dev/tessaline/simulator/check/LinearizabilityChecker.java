@@ -4,6 +4,8 @@ import dev.tessaline.checker.History;
 import dev.tessaline.checker.HistoryChecker;
 import dev.tessaline.checker.InitialState;
 import dev.tessaline.checker.Violation;
+import dev.tessaline.checker.conditional.KeyHistory;
+import dev.tessaline.checker.conditional.Verdict;
 import dev.tessaline.core.store.Key;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -12,9 +14,11 @@ import java.util.function.LongSupplier;
 /** Records the history of clients, and reports each kind of violation under the promise that it breaks. */
 public final class LinearizabilityChecker {
     private final LongSupplier clockNanos;
-    private final Map<Key, KeyHistory> histories = new LinkedHashMap<>();
+    private final Map<Key, RegisterHistory> histories = new LinkedHashMap<>();
 
-    private record KeyHistory(HistoryChecker checker, History events) {}
+    private final Map<Key, KeyHistory> commandHistories = new LinkedHashMap<>();
+
+    private record RegisterHistory(HistoryChecker checker, History events) {}
 
     public LinearizabilityChecker(LongSupplier clockNanos) {
         this.clockNanos = clockNanos;
@@ -24,14 +28,19 @@ public final class LinearizabilityChecker {
     public HistoryChecker getChecker(Key key) {
         return histories.computeIfAbsent(key, _ -> {
                     History events = new History();
-                    return new KeyHistory(new HistoryChecker(1, InitialState.ABSENT, clockNanos, events), events);
+                    return new RegisterHistory(new HistoryChecker(1, InitialState.ABSENT, clockNanos, events), events);
                 })
                 .checker;
     }
 
+    /** Returns a history for replies that depend on the state of {@code key}. It is checked when it is finished. */
+    public KeyHistory getCommandHistory(Key key) {
+        return commandHistories.computeIfAbsent(key, _ -> new KeyHistory());
+    }
+
     /** Throws if the history of {@code key} so far has a violation. */
     public void checkKey(Key key) {
-        KeyHistory history = histories.get(key);
+        RegisterHistory history = histories.get(key);
         if (history != null && history.checker.getViolationCount() > 0) {
             Violation violation = history.checker.getViolations().getFirst();
             throw new CheckFailure(
@@ -47,6 +56,15 @@ public final class LinearizabilityChecker {
             checkKey(key);
         });
         histories.clear();
+        commandHistories.forEach((key, history) -> {
+            Verdict verdict = history.checkLinearizability();
+            if (!verdict.isLinearizable()) {
+                throw new CheckFailure(
+                        Check.P6_LINEARIZABILITY,
+                        "key %s is %s: %s".formatted(key, verdict.kind(), verdict.description()));
+            }
+        });
+        commandHistories.clear();
     }
 
     private static Check getBrokenPromise(Violation.Kind kind) {

@@ -36,18 +36,8 @@ public final class LivenessChecker {
 
     public LivenessChecker(NodeRegistry nodes) {
         this.nodes = nodes;
-        this.permanentTombstones = new PermanentTombstones(nodes.getSimulation()::getTrueTimeMillis);
+        this.permanentTombstones = new PermanentTombstones();
         nodes.addObserver(permanentTombstones);
-    }
-
-    /** Lets every key that has held a report keep a write time. */
-    public void allowWrongClusterTime() {
-        permanentTombstones.allowWrongClusterTime();
-    }
-
-    /** Lets every key that has held a report keep a date. */
-    public void allowDateRecords() {
-        permanentTombstones.allowDates();
     }
 
     public void awaitTokenMapAgreement() {
@@ -64,10 +54,13 @@ public final class LivenessChecker {
         awaitConditions(CONVERGED, REPAIR_TIMEOUT);
     }
 
+    /** Waits until no promise is open, and only permanent tombstones remain. */
     public void awaitTombstonesPurged() {
         var purged = new Condition(
                 Check.TOMBSTONES_PURGED, _ -> ReplicaConditions.findUnpurgedRecord(nodes, permanentTombstones));
-        awaitConditions(List.of(purged), REPAIR_TIMEOUT);
+        awaitConditions(
+                List.of(new Condition(Check.PROMISES_CLOSED, ReplicaConditions::findOpenPromise), purged),
+                REPAIR_TIMEOUT);
     }
 
     /** Returns the time that the streaming throttle alone may impose. It is zero unless the rate is very low. */

@@ -92,6 +92,14 @@ final class ReplicaConditions {
         });
     }
 
+    static @Nullable String findOpenPromise(NodeRegistry nodes) {
+        return findRecord(nodes, "no proposal is in progress", (_, record) -> {
+            VersionedValue value = record.value();
+            return value.isPlaceholder()
+                    || value.extension().promise().compareTo(value.version().withoutFlags()) > 0;
+        });
+    }
+
     private static @Nullable String findRecord(
             NodeRegistry nodes, String defect, BiPredicate<SimulatedNode, KeyedValue> hasDefect) {
         for (SimulatedNode node : nodes.getRunningMembers()) {

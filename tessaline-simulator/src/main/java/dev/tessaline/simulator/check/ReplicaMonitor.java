@@ -44,6 +44,9 @@ public final class ReplicaMonitor implements NodeObserver {
         KeyTracker tracker = trackers.get(record.key());
         if (tracker != null) {
             tracker.recordStore(node, record.value());
+            if (record.value().extension().history() != null) {
+                tracker.recordProposal(record.value().version().withoutFlags());
+            }
             StaleQuorumChecker.checkKey(tracker);
         }
     }
@@ -76,25 +79,28 @@ public final class ReplicaMonitor implements NodeObserver {
             this.minimumVersion = tracker.getCompletedVersion();
         }
 
+        /** Checks a change that the coordinator acknowledged under {@code version}. */
         public void completeWrite(Version version) {
-            DurableWriteChecker.checkWrite(nodes, tracker, version, areVotesUnchanged());
-            completeRequest(version);
+            DurableWriteChecker.checkWrite(nodes, tracker, version.withoutFlags(), areVotesUnchanged());
+            completeRequest(version.withoutFlags());
         }
 
         public void completeRead(@Nullable VersionedValue value) {
-            if (value != null && value.version().compareTo(minimumVersion) < 0) {
+            Version version = value == null ? null : value.version().withoutFlags();
+            if (version != null && version.compareTo(minimumVersion) < 0) {
                 throw new CheckFailure(
                         Check.P2_FRESH_READ,
                         "a read of key %s returned %s after %s had completed"
                                 .formatted(tracker.getKey(), value, minimumVersion));
             }
-            completeRequest(value == null ? null : value.version());
+            completeRequest(version);
         }
 
         /** Checks what a backup holds. It may hold a write that no quorum has, so it completes nothing. */
         public void checkBackedUpValue(@Nullable VersionedValue value) {
-            Version version =
-                    value == null || value.isTombstone() ? tracker.getHighestPurgeableVersion() : value.version();
+            Version version = value == null || value.isTombstone()
+                    ? tracker.getHighestPurgeableVersion()
+                    : value.version().withoutFlags();
             if (version.compareTo(minimumVersion) < 0) {
                 throw new CheckFailure(
                         Check.BACKUP_COMPLETENESS,

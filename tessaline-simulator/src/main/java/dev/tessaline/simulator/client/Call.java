@@ -1,11 +1,16 @@
 package dev.tessaline.simulator.client;
 
 import dev.tessaline.checker.Outcome;
+import dev.tessaline.checker.conditional.KeyCall;
+import dev.tessaline.checker.conditional.KeyHistory;
+import dev.tessaline.checker.conditional.KeyReply;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.simulator.check.Check;
 import dev.tessaline.simulator.check.CheckFailure;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One client request and, once it is done, its result. */
@@ -14,6 +19,9 @@ public final class Call {
     private @Nullable Outcome outcome;
     private @Nullable RequestException failure;
     private int valueId;
+    private String description = "a call";
+    private final Map<String, KeyReply> repliesByError = new HashMap<>();
+    private KeyReply reply = new KeyReply.Acknowledgement();
 
     Call(int valueId) {
         this.valueId = valueId;
@@ -51,9 +59,50 @@ public final class Call {
         return failure;
     }
 
+    /** Makes the error {@code message} count as a success with {@code errorReply}, because it depends on the key's state. */
+    void acceptError(String message, KeyReply errorReply) {
+        repliesByError.put(message, errorReply);
+    }
+
     void completeWithFailure(RequestException cause) {
+        KeyReply errorReply = repliesByError.get(cause.getMessage());
+        if (errorReply != null) {
+            reply = errorReply;
+            complete(Outcome.OK);
+            return;
+        }
         failure = cause;
         complete(cause.getKind() == RequestException.Kind.UNCERTAIN ? Outcome.UNCERTAIN : Outcome.REFUSED);
+    }
+
+    /** Returns what a successful call told about its key. */
+    public KeyReply getReply() {
+        return reply;
+    }
+
+    void setReply(KeyReply reply) {
+        this.reply = reply;
+    }
+
+    /** Records the outcome of this call, once it has one, as that of {@code keyCall}. */
+    void recordOutcomeIn(KeyHistory history, KeyCall keyCall) {
+        addListener(() -> {
+            if (outcome == Outcome.OK) {
+                history.recordReply(keyCall, reply);
+            } else if (outcome == Outcome.REFUSED) {
+                history.recordRefusal(keyCall);
+            }
+        });
+    }
+
+    @Override
+    public String toString() {
+        return "%s: %s"
+                .formatted(description, failure == null ? outcome : failure.getKind() + " " + failure.getMessage());
+    }
+
+    void setDescription(String description) {
+        this.description = description;
     }
 
     void setValueId(int valueId) {

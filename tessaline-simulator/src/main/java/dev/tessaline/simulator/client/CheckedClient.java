@@ -4,6 +4,9 @@ import dev.tessaline.checker.HistoryChecker;
 import dev.tessaline.checker.Operation;
 import dev.tessaline.checker.OperationType;
 import dev.tessaline.checker.Outcome;
+import dev.tessaline.checker.conditional.KeyCommand;
+import dev.tessaline.checker.conditional.KeyHistory;
+import dev.tessaline.checker.conditional.KeyReply;
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
@@ -73,6 +76,11 @@ public final class CheckedClient {
         return connections;
     }
 
+    /** Returns a client of {@code key}, which no other method of this class may use. */
+    public MixedKeyClient createMixedKeyClient(Key key, MixedKeyClient.Settings settings) {
+        return new MixedKeyClient(key, settings, histories.getCommandHistory(key), monitor, connections);
+    }
+
     public ReportClient getReportClient() {
         return reportClient;
     }
@@ -89,18 +97,27 @@ public final class CheckedClient {
         }
         Call call = beginCall(OperationType.WRITE, coordinator, key);
         scanChecker.recordMutation(key, call, expires ? ScanChecker.Presence.UNKNOWN : ScanChecker.Presence.PRESENT);
+        KeyCommand set = KeyCommand.createSet(formatValueId(call.getValueId()));
+        recordCommand(coordinator, key, expires ? set.withExpiry() : set, call);
         byte[] value = encodeValue(key, call.getValueId());
         return sendWrite(
                 coordinator,
                 key,
                 call,
-                (service, callback) -> service.set(key, value, Expiry.ofUnixTime(expiresAtMillis), callback));
+                (service, callback) -> service.set(key, value, Expiry.ofUnixTime(expiresAtMillis), callback),
+                false);
     }
 
     public Call startDelete(SimulatedNode coordinator, Key key) {
         Call call = beginCall(OperationType.DELETE, coordinator, key);
         scanChecker.recordMutation(key, call, ScanChecker.Presence.ABSENT);
-        return sendWrite(coordinator, key, call, (service, callback) -> service.delete(key, callback));
+        recordCommand(coordinator, key, KeyCommand.DEL, call);
+        return sendWrite(
+                coordinator,
+                key,
+                call,
+                (service, callback) -> service.delete(key, callback),
+                Connections.canPropose(coordinator));
     }
 
     /** Sends a SETNEWER whose value follows from {@code eventTimeMillis}. */
@@ -119,14 +136,17 @@ public final class CheckedClient {
     }
 
     public Call startGet(SimulatedNode coordinator, Key key) {
-        Call call = key.toString().startsWith(EVENT_KEY_PREFIX)
-                ? new Call(HistoryChecker.ABSENT)
-                : beginCall(OperationType.READ, coordinator, key);
+        boolean register = !key.toString().startsWith(EVENT_KEY_PREFIX);
+        Call call = register ? beginCall(OperationType.READ, coordinator, key) : new Call(HistoryChecker.ABSENT);
+        if (register) {
+            recordCommand(coordinator, key, KeyCommand.GET, call);
+        }
         ReplicaMonitor.Request request = monitor.beginRequest(key);
         connections.<@Nullable VersionedValue>sendRequest(
                 coordinator, call, (service, callback) -> service.get(key, callback), value -> {
                     request.completeRead(value);
                     call.setValueId(value == null ? HistoryChecker.ABSENT : decodeValueId(key, value));
+                    call.setReply(new KeyReply.Value(value == null ? null : formatValueId(call.getValueId())));
                 });
         return call;
     }
@@ -147,9 +167,18 @@ public final class CheckedClient {
     }
 
     private Call sendWrite(
-            SimulatedNode coordinator, Key key, Call call, BiConsumer<KeyValueService, ClientCall<WriteResult>> write) {
+            SimulatedNode coordinator,
+            Key key,
+            Call call,
+            BiConsumer<KeyValueService, ClientCall<WriteResult>> write,
+            boolean hasExactCount) {
         ReplicaMonitor.Request request = monitor.beginRequest(key);
-        connections.sendRequest(coordinator, call, write, result -> request.completeWrite(result.version()));
+        connections.sendRequest(coordinator, call, write, result -> {
+            request.completeWrite(result.version());
+            if (hasExactCount) {
+                call.setReply(KeyReply.ofBoolean(result.keyExisted()));
+            }
+        });
         call.addListener(() -> {
             RequestException failure = call.getFailure();
             if (failure != null && failure.getKind() == RequestException.Kind.OVERLOADED) {
@@ -163,6 +192,7 @@ public final class CheckedClient {
         HistoryChecker checker = histories.getChecker(key);
         Operation operation = checker.begin(type, 0, coordinator.getName());
         Call call = new Call(operation.getValueId());
+        call.setDescription("%s of %s through %s".formatted(type, key, connections.describeCall(coordinator)));
         call.addListener(() -> {
             if (type.isRead() && call.isSuccessful()) {
                 checker.completeRead(operation, call.getValueId());
@@ -172,6 +202,16 @@ public final class CheckedClient {
             histories.checkKey(key);
         });
         return call;
+    }
+
+    /** The register checker knows no counts, so a second history checks those of DEL. */
+    private void recordCommand(SimulatedNode coordinator, Key key, KeyCommand command, Call call) {
+        KeyHistory history = histories.getCommandHistory(key);
+        call.recordOutcomeIn(history, history.beginCall(command, connections.describeCall(coordinator)));
+    }
+
+    private static String formatValueId(int valueId) {
+        return "value-" + valueId;
     }
 
     private static byte[] encodeValue(Key key, int valueId) {

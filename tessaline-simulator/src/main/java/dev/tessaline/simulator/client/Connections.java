@@ -1,6 +1,7 @@
 package dev.tessaline.simulator.client;
 
 import dev.tessaline.checker.Outcome;
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.RequestException;
@@ -35,6 +36,9 @@ final class Connections implements NodeObserver {
     private int callCount;
     private boolean overloaded;
 
+    /** Requests of one connection reach one data loop, in the order in which they are sent. */
+    record Connection(SimulatedNode node, int loopIndex) {}
+
     Connections(NodeRegistry nodes) {
         this.nodes = nodes;
         this.random = nodes.getSimulation().createRandom();
@@ -45,13 +49,37 @@ final class Connections implements NodeObserver {
         nodes.notifyObservers(observer -> observer.onReportRestoreStarted(key));
     }
 
+    /** Returns the label of a call that starts now, by which a trace shows it. */
+    String describeCall(SimulatedNode node) {
+        return "%s at %d ms"
+                .formatted(node, nodes.getSimulation().getScheduler().getTime().toMillis());
+    }
+
     void setOverloaded(boolean overloaded) {
         this.overloaded = overloaded;
+    }
+
+    /** Returns whether {@code node} stores proposals by now. Before that, its DEL is a blind write with an inexact count. */
+    static boolean canPropose(SimulatedNode node) {
+        return node.isMember() && node.getHost().getProcess().getLocalProcess().isActive(FeatureLevel.LEVEL_5);
     }
 
     /** Runs {@code request} on a random data loop of {@code node}, and completes {@code call} after {@code onSuccess}. */
     <T extends @Nullable Object> void sendRequest(
             SimulatedNode node, Call call, BiConsumer<KeyValueService, ClientCall<T>> request, Consumer<T> onSuccess) {
+        sendRequest(openConnection(node), call, request, onSuccess);
+    }
+
+    Connection openConnection(SimulatedNode node) {
+        return new Connection(node, random.nextInt(nodes.getSettings().dataLoopCount()));
+    }
+
+    <T extends @Nullable Object> void sendRequest(
+            Connection connection,
+            Call call,
+            BiConsumer<KeyValueService, ClientCall<T>> request,
+            Consumer<T> onSuccess) {
+        SimulatedNode node = connection.node;
         if (!node.isMember()) {
             call.complete(Outcome.REFUSED);
             return;
@@ -59,7 +87,7 @@ final class Connections implements NodeObserver {
         openCalls.put(call, node);
         call.addListener(() -> openCalls.remove(call));
         List<SimulatedLoop> dataLoops = node.getHost().getProcess().getDataLoops();
-        int loopIndex = random.nextInt(dataLoops.size());
+        int loopIndex = connection.loopIndex;
         EventLoop loop = dataLoops.get(loopIndex).eventLoop();
         Callback<T> callback = Callback.<T>of(
                 result -> {

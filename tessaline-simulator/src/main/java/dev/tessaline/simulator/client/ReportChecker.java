@@ -20,8 +20,14 @@ import org.jspecify.annotations.Nullable;
  *   <li>The expiry of a report never moves to a later time, and a report that was found absent does not return.
  *   <li>A report expires within the bounds of {@link ReportExpiries}, counted from the reply that first acknowledged it.
  * </ul>
+ *
+ * <p>A proposal stores a report again under a new version. So the order is checked twice: by version, and by floor, which for
+ * the value of a SETNEWER is the version that the report had.
  */
 final class ReportChecker {
+    /** The value of every RESTOREREPORT. No SETNEWER has it. */
+    static final byte RESTORED_VALUE = 1;
+
     private final Key key;
     private final ReportExpiries expiries;
     private long tick;
@@ -35,6 +41,9 @@ final class ReportChecker {
 
     /** The record that every read from now on must find or exceed. */
     private @Nullable VersionedValue completed;
+
+    /** Likewise, with the floor in place of the version. A tombstone means that the report of that floor is gone. */
+    private @Nullable VersionedValue completedByFloor;
 
     ReportChecker(Key key, WallClockRange clocks) {
         this.key = key;
@@ -50,8 +59,12 @@ final class ReportChecker {
     Consumer<WriteResult> beginReport(Version version, byte[] value, long timeToLiveMillis) {
         expiries.recordCall(version, timeToLiveMillis);
         boolean ordered = reportWasRead;
-        return _ -> recordCompletion(
-                new VersionedValue(version, value, expiries.computeLatestExpiry(timeToLiveMillis)), ordered);
+        return _ -> {
+            var report = new VersionedValue(version, value, expiries.computeLatestExpiry(timeToLiveMillis));
+            if (ordered) {
+                recordCompletion(report, report);
+            }
+        };
     }
 
     Consumer<Boolean> beginRestore() {
@@ -60,7 +73,7 @@ final class ReportChecker {
     }
 
     Consumer<WriteResult> beginDelete(Call call) {
-        boolean ordered = reportWasRead;
+        VersionedValue replaced = completedByFloor;
         unresolvedDeleteCount++;
 
         call.addListener(() -> {
@@ -70,47 +83,75 @@ final class ReportChecker {
                 lastDeleteEndTick = ++tick;
             }
         });
-        return result -> recordCompletion(VersionedValue.createTombstone(result.version()), ordered);
+        return result -> {
+            if (replaced != null) {
+                // A later restore may share the proposal of this DEL, so its version need not be that of a tombstone.
+                recordCompletion(
+                        new VersionedValue(result.version().withoutFlags(), new byte[0], VersionedValue.NO_EXPIRY),
+                        VersionedValue.createTombstone(replaced.version()));
+            }
+        };
     }
 
     Consumer<@Nullable VersionedValue> beginRead() {
         long startTick = ++tick;
         long presentTick = presentSinceTick;
         VersionedValue minimum = completed;
+        VersionedValue minimumByFloor = completedByFloor;
         return value -> {
             if (value == null) {
-                checkAbsence(presentTick, minimum);
+                checkAbsence(presentTick, minimumByFloor);
+                if (minimum != null && minimumByFloor != null) {
+                    recordCompletion(
+                            VersionedValue.createTombstone(minimum.version()),
+                            VersionedValue.createTombstone(minimumByFloor.version()));
+                }
                 return;
             }
-            expiries.checkExpiry(key, value);
-            if (minimum != null && isLater(minimum, value)) {
-                throw new CheckFailure(
-                        minimum.isTombstone() ? Check.REVIVED_KEY : Check.P2_FRESH_READ,
-                        "a read of key %s returned %s with expiry %d after %s with expiry %d had completed"
-                                .formatted(key, value, value.expiresAtMillis(), minimum, minimum.expiresAtMillis()));
-            }
+            Version reportVersion = findReportVersion(value);
+            expiries.checkExpiry(key, reportVersion, value);
+            var record = new VersionedValue(value.version().withoutFlags(), value.value(), value.expiresAtMillis());
+            var recordByFloor = new VersionedValue(
+                    value.getWriteInfo().floor(),
+                    reportVersion == null ? null : value.value(),
+                    value.expiresAtMillis());
+            checkOrder(minimum, record, value);
+            checkOrder(minimumByFloor, recordByFloor, value);
             reportWasRead = true;
             presentSinceTick = Math.max(presentSinceTick, startTick);
-            recordCompletion(value, true);
+            recordCompletion(record, recordByFloor);
         };
     }
 
-    private void checkAbsence(long presentTick, @Nullable VersionedValue minimum) {
-        if (presentTick > lastDeleteEndTick
-                && unresolvedDeleteCount == 0
-                && !expiries.mayHaveExpired(minimum == null ? null : minimum.version())) {
+    /** Returns the version of the SETNEWER that wrote {@code value}, or null if that is a tombstone or was restored. */
+    static @Nullable Version findReportVersion(VersionedValue value) {
+        byte[] bytes = value.value();
+        return bytes == null || bytes[0] == RESTORED_VALUE
+                ? null
+                : value.getWriteInfo().floor();
+    }
+
+    private void checkOrder(@Nullable VersionedValue minimum, VersionedValue record, VersionedValue found) {
+        if (minimum != null && isLater(minimum, record)) {
             throw new CheckFailure(
-                    Check.P1_DURABLE_WRITE, "key %s lost its report without a DEL or an expiry".formatted(key));
-        }
-        if (minimum != null) {
-            recordCompletion(VersionedValue.createTombstone(minimum.version()), true);
+                    minimum.isTombstone() ? Check.REVIVED_KEY : Check.P2_FRESH_READ,
+                    "a read of key %s returned %s with expiry %d after %s with expiry %d had completed"
+                            .formatted(key, found, found.expiresAtMillis(), minimum, minimum.expiresAtMillis()));
         }
     }
 
-    private void recordCompletion(VersionedValue record, boolean ordered) {
-        if (ordered && isLater(record, completed)) {
-            completed = record;
+    private void checkAbsence(long presentTick, @Nullable VersionedValue minimumByFloor) {
+        if (presentTick > lastDeleteEndTick
+                && unresolvedDeleteCount == 0
+                && !expiries.mayHaveExpired(minimumByFloor == null ? null : minimumByFloor.version())) {
+            throw new CheckFailure(
+                    Check.P1_DURABLE_WRITE, "key %s lost its report without a DEL or an expiry".formatted(key));
         }
+    }
+
+    private void recordCompletion(VersionedValue record, VersionedValue recordByFloor) {
+        completed = isLater(record, completed) ? record : completed;
+        completedByFloor = isLater(recordByFloor, completedByFloor) ? recordByFloor : completedByFloor;
     }
 
     /** Restates the documented order, so that the check does not depend on the product's merge rule. */

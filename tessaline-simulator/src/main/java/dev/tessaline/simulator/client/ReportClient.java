@@ -41,13 +41,14 @@ public final class ReportClient {
         if (checker.hasReadReport()) {
             check = check.andThen(_ -> storedExpiries.recordAcknowledgement(key, version));
         }
+        connections.announceReportRestore(key);
         connections.sendRequest(
                 coordinator, call, (service, callback) -> service.setNewer(key, report, callback), check);
         return call;
     }
 
     public Call startRestore(SimulatedNode coordinator, Key key, long eventTimeMillis) {
-        EventTimeWrite report = new EventTimeWrite(eventTimeMillis, new byte[1]);
+        EventTimeWrite report = new EventTimeWrite(eventTimeMillis, new byte[] {ReportChecker.RESTORED_VALUE});
         Call call = new Call(HistoryChecker.ABSENT);
         Consumer<Boolean> check = getChecker(key).beginRestore();
         connections.announceReportRestore(key);

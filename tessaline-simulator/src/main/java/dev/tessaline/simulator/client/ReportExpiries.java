@@ -18,8 +18,6 @@ final class ReportExpiries {
     /** A clock reading may be this old when it is used, and a shorter suspend may go unnoticed. */
     private static final long MAX_TIME_LAG_MILLIS = 1000;
 
-    private static final int HASH_BITS = 20;
-
     /** {@code trueExpiryMillis} counts from the true time of the first call. */
     private record ExpiringReport(long timeToLiveMillis, long trueExpiryMillis) {}
 
@@ -45,12 +43,13 @@ final class ReportExpiries {
 
     /** Returns whether a report of at least {@code minVersion}, or any if that is null, may have expired by now. */
     boolean mayHaveExpired(@Nullable Version minVersion) {
-        return (minVersion == null ? reports : reports.tailMap(findOrdinaryVersion(minVersion), true))
+        return (minVersion == null ? reports : reports.tailMap(minVersion, true))
                 .values().stream().anyMatch(report -> computeEarliestExpiry(report) <= clocks.getLatestMillis());
     }
 
-    void checkExpiry(Key key, VersionedValue value) {
-        ExpiringReport report = reports.get(findOrdinaryVersion(value.version()));
+    /** {@code version} is that of the SETNEWER which wrote {@code value}, or null if a RESTOREREPORT did. */
+    void checkExpiry(Key key, @Nullable Version version, VersionedValue value) {
+        ExpiringReport report = version == null ? null : reports.get(version);
         long earliestMillis = report == null ? VersionedValue.NO_EXPIRY : computeEarliestExpiry(report);
         long latestMillis = computeLatestExpiry(report == null ? 0 : report.timeToLiveMillis());
         if (value.expiresAtMillis() < earliestMillis || value.expiresAtMillis() > latestMillis) {
@@ -59,22 +58,6 @@ final class ReportExpiries {
                     "the expiry of report %s of key %s must be in [%d, %d], got %d"
                             .formatted(value, key, earliestMillis, latestMillis, value.expiresAtMillis()));
         }
-    }
-
-    /**
-     * On a key whose timestamp is far in the future, a write id holds the event time and the low bits of the hash. Returns the version that
-     * such a report has on other keys, or else the lowest one at its time.
-     */
-    private Version findOrdinaryVersion(Version version) {
-        if (!clocks.hasFutureTimestamps() || !version.isRestoredReport()) {
-            return version;
-        }
-        long timestampMicros = ((version.writeId() & Long.MAX_VALUE) >> HASH_BITS) * 1000;
-        return reports.keySet().stream()
-                .filter(report -> report.timestampMicros() == timestampMicros
-                        && ((report.writeId() ^ version.writeId()) & ((1 << HASH_BITS) - 1)) == 0)
-                .findFirst()
-                .orElse(new Version(timestampMicros, Long.MIN_VALUE));
     }
 
     private long computeEarliestExpiry(ExpiringReport report) {

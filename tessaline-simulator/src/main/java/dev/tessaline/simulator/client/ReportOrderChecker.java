@@ -5,7 +5,10 @@ import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.KeyValueService;
+import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.core.replication.UpdateResult;
 import dev.tessaline.core.replication.WriteResult;
+import dev.tessaline.core.replication.command.ConditionalSet;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.core.store.Key;
@@ -19,7 +22,9 @@ import dev.tessaline.simulator.environment.Simulation;
 import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -31,12 +36,15 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares keys with a {@link ReportModel}, which requires that the clocks of at most one rack are wrong. Each step of a key sends one write
- * or two concurrent ones, and then a read. The first failed request ends the key.
+ * Compares keys with a {@link ReportModel}, which requires that the clocks of at most one rack are wrong. Each step of a key sends up to
+ * three concurrent writes, and then a read. The first failed request ends the key. A key that was set under wrong clocks must
+ * refuse reports until it is reset, and no other key may refuse one.
  */
 final class ReportOrderChecker {
     private static final Duration KEY_INTERVAL = Duration.ofSeconds(1);
     private static final int STEP_COUNT = 12;
+    private static final long MAX_JOB_BACKDATING_MILLIS = 3100;
+    private static final int MAX_CONCURRENT_WRITE_COUNT = 3;
     private static final int MAX_EVENT_AGE_MILLIS = 20_000;
     private static final int MAX_EVENT_LEAD_MILLIS = 60_000;
     private static final long MAX_STEP_DELAY_NANOS = Duration.ofSeconds(8).toNanos();
@@ -47,6 +55,7 @@ final class ReportOrderChecker {
     private final CheckedClient client;
     private final BooleanSupplier isStopped;
     private final RandomGenerator random;
+    private final Deque<Key> wrongFloorKeys;
     private int keyCount;
 
     private enum Command {
@@ -54,13 +63,16 @@ final class ReportOrderChecker {
         RESTOREREPORT,
         SET,
         DEL,
+        SET_GET,
+        RESETEVENTTIME,
         JOB
     }
 
     /** The effect of a write that has succeeded. */
     private interface Transition extends Function<ReportModel, List<ReportModel>> {}
 
-    ReportOrderChecker(NodeRegistry nodes, CheckedClient client, BooleanSupplier isStopped) {
+    ReportOrderChecker(NodeRegistry nodes, CheckedClient client, BooleanSupplier isStopped, List<Key> wrongFloorKeys) {
+        this.wrongFloorKeys = new ArrayDeque<>(wrongFloorKeys);
         this.nodes = nodes;
         this.simulation = nodes.getSimulation();
         this.client = client;
@@ -71,6 +83,9 @@ final class ReportOrderChecker {
     void startKeys() {
         if (!isStopped.getAsBoolean()) {
             new KeyHistory(Key.of("ordered-" + keyCount++)).startStep(STEP_COUNT);
+            if (!wrongFloorKeys.isEmpty()) {
+                new KeyHistory(wrongFloorKeys.remove()).checkWrongFloor();
+            }
             simulation.getScheduler().schedule(KEY_INTERVAL, this::startKeys);
         }
     }
@@ -93,6 +108,17 @@ final class ReportOrderChecker {
                 client.getConnections().<T>sendRequest(node, new Call(HistoryChecker.ABSENT), request, onSuccess));
     }
 
+    private static Stream<ReportModel> applyInAnyOrder(ReportModel state, List<Transition> transitions) {
+        if (transitions.isEmpty()) {
+            return Stream.of(state);
+        }
+        return transitions.stream().flatMap(first -> {
+            List<Transition> others = new ArrayList<>(transitions);
+            others.remove(first);
+            return first.apply(state).stream().flatMap(next -> applyInAnyOrder(next, others));
+        });
+    }
+
     private final class KeyHistory {
         private final Key key;
         private final List<EventTimeWrite> reports = new ArrayList<>();
@@ -104,13 +130,59 @@ final class ReportOrderChecker {
             this.key = key;
         }
 
+        /** No write but a reset lowers the floor, so a report is refused after a SET too. */
+        void checkWrongFloor() {
+            sendWrite(Command.SET, set -> {
+                states = set.apply(ReportModel.INITIAL);
+                var report = new EventTimeWrite(simulation.getTrueTimeMillis(), new byte[] {++valueCount});
+                sendCheckedRequest(
+                        (KeyValueService service, ClientCall<WriteResult> call) -> service.setNewer(key, report, call),
+                        _ -> failCheck("took a report under a floor far in the future"),
+                        this::resetWrongFloor);
+            });
+        }
+
+        private void resetWrongFloor() {
+            long startMillis = simulation.getTrueTimeMillis();
+            events.add("RESETEVENTTIME at " + startMillis);
+            ReportOrderChecker.this.<Boolean>sendRequest(
+                    (service, call) -> service.resetEventTime(key, call), lowered -> {
+                        if (!lowered) {
+                            failCheck("kept a floor far in the future");
+                        }
+                        states = ReportModel.INITIAL.applyWrite(
+                                states.getFirst().valueId(),
+                                startMillis - TimeChecker.PLAIN_WRITE_TOLERANCE_MILLIS,
+                                simulation.getTrueTimeMillis() + TimeChecker.TOLERANCE_MILLIS);
+                        checkValue(STEP_COUNT);
+                    });
+        }
+
+        /** Sends a report, and runs {@code onError} if it gets ERR. */
+        private <T> void sendCheckedRequest(
+                BiConsumer<KeyValueService, ClientCall<T>> request, Consumer<T> onSuccess, Runnable onError) {
+            Call call = new Call(HistoryChecker.ABSENT);
+            call.addListener(() -> {
+                RequestException failure = call.getFailure();
+                if (failure != null && failure.getKind() == RequestException.Kind.ERR) {
+                    events.add("ERR " + failure.getMessage());
+                    onError.run();
+                }
+            });
+            client.getConnections().announceReportRestore(key);
+            runOnRandomMember(node -> client.getConnections().sendRequest(node, call, request, onSuccess));
+        }
+
+        private void failCheck(String defect) {
+            throw new CheckFailure(Check.REPORT_ORDER, "key %s %s after %s".formatted(key, defect, events));
+        }
+
         void startStep(int remainingCount) {
             List<Command> commands = drawCommands();
             List<Transition> transitions = new ArrayList<>();
             Completion onWritten = Completions.joinAll(commands.size(), _ -> {
                 states = states.stream()
-                        .flatMap(state -> Stream.concat(
-                                applyInOrder(state, transitions), applyInOrder(state, transitions.reversed())))
+                        .flatMap(state -> applyInAnyOrder(state, transitions))
                         .distinct()
                         .toList();
                 checkValue(remainingCount - 1);
@@ -123,30 +195,11 @@ final class ReportOrderChecker {
                     command -> runAfterRandomDelay(MAX_OVERLAP_DELAY_NANOS, () -> sendWrite(command, onSuccess)));
         }
 
-        /** Omits the known issues: three concurrent writes, and a first report that overlaps another kind of write. */
         private List<Command> drawCommands() {
-            List<Command> choices = List.of(
-                    Command.SETNEWER,
-                    Command.SETNEWER,
-                    Command.SETNEWER,
-                    Command.RESTOREREPORT,
-                    Command.SET,
-                    Command.DEL,
-                    Command.DEL,
-                    Command.JOB);
-            Command command = choices.get(random.nextInt(choices.size()));
-            boolean mayOverlap = command == Command.SETNEWER
-                    || command == Command.RESTOREREPORT
-                    || states.stream().allMatch(ReportModel::hasReportHistory);
-            return !mayOverlap || random.nextBoolean() ? List.of(command) : List.of(command, Command.SETNEWER);
-        }
-
-        private static Stream<ReportModel> applyInOrder(ReportModel state, List<Transition> transitions) {
-            Stream<ReportModel> results = Stream.of(state);
-            for (Transition transition : transitions) {
-                results = results.flatMap(previous -> transition.apply(previous).stream());
-            }
-            return results;
+            List<Command> choices = new ArrayList<>(List.of(Command.values()));
+            choices.addAll(List.of(Command.SETNEWER, Command.SETNEWER, Command.SETNEWER, Command.DEL));
+            int count = random.nextBoolean() ? 1 : random.nextInt(2, MAX_CONCURRENT_WRITE_COUNT + 1);
+            return random.ints(count, 0, choices.size()).mapToObj(choices::get).toList();
         }
 
         private void sendWrite(Command command, Consumer<Transition> onSuccess) {
@@ -154,11 +207,22 @@ final class ReportOrderChecker {
                 sendReport(command, drawReport(), onSuccess);
                 return;
             }
+            if (command == Command.RESETEVENTTIME) {
+                events.add(command.name());
+                ReportOrderChecker.this.<Boolean>sendRequest(
+                        (service, call) -> service.resetEventTime(key, call), lowered -> {
+                            if (lowered) {
+                                failCheck("lowered a valid floor");
+                            }
+                            onSuccess.accept(state -> List.of(state));
+                        });
+                return;
+            }
             byte[] value = {command == Command.DEL ? ReportModel.ABSENT : ++valueCount};
             long startMillis = simulation.getTrueTimeMillis();
             events.add("%s %d at %d".formatted(command, value[0], startMillis));
             Runnable onWritten = () -> {
-                long backdatingMillis = command == Command.JOB ? 3100 : 0;
+                long backdatingMillis = command == Command.JOB ? MAX_JOB_BACKDATING_MILLIS : 0;
                 long latestMillis = simulation.getTrueTimeMillis() + TimeChecker.TOLERANCE_MILLIS;
                 onSuccess.accept(state -> state.applyWrite(
                         value[0],
@@ -176,6 +240,13 @@ final class ReportOrderChecker {
                 case DEL ->
                     ReportOrderChecker.this.<WriteResult>sendRequest(
                             (service, call) -> service.delete(key, call), _ -> onWritten.run());
+                case SET_GET ->
+                    ReportOrderChecker.this.<UpdateResult>sendRequest(
+                            (service, call) -> service.update(
+                                    key,
+                                    new ConditionalSet(value, ConditionalSet.Condition.ALWAYS, Expiry.NONE, true),
+                                    call),
+                            _ -> onWritten.run());
                 default -> startJob(value, onWritten);
             }
         }
@@ -210,15 +281,20 @@ final class ReportOrderChecker {
         private void sendReport(Command command, EventTimeWrite report, Consumer<Transition> onSuccess) {
             int valueId = report.value()[0];
             events.add("%s %d with event time %d".formatted(command, valueId, report.eventTimeMillis()));
+            Runnable onError = () -> failCheck("refused a report");
             if (command == Command.SETNEWER) {
-                ReportOrderChecker.this.<WriteResult>sendRequest(
+                this.<WriteResult>sendCheckedRequest(
                         (service, call) -> service.setNewer(key, report, call),
-                        _ -> onSuccess.accept(state -> state.applyReport(valueId, report.eventTimeMillis())));
+                        _ -> onSuccess.accept(state -> state.applyReport(valueId, report.eventTimeMillis())),
+                        onError);
             } else {
-                client.getConnections().announceReportRestore(key);
-                ReportOrderChecker.this.<Boolean>sendRequest(
+                this.<Boolean>sendCheckedRequest(
                         (service, call) -> service.restoreReport(key, report, call),
-                        _ -> onSuccess.accept(state -> state.applyRestore(valueId, report.eventTimeMillis())));
+                        restored ->
+                                onSuccess.accept(state -> state.applyRestore(valueId, report.eventTimeMillis()).stream()
+                                        .filter(next -> restored ? next.valueId() == valueId : next.equals(state))
+                                        .toList()),
+                        onError);
             }
         }
 
@@ -228,10 +304,7 @@ final class ReportOrderChecker {
                         int valueId = found == null ? ReportModel.ABSENT : Objects.requireNonNull(found.value())[0];
                         events.add("GET returns " + valueId);
                         if (states.stream().noneMatch(state -> state.valueId() == valueId)) {
-                            throw new CheckFailure(
-                                    Check.REPORT_ORDER,
-                                    "key %s must be one of %s, but holds %s after %s"
-                                            .formatted(key, states, found, events));
+                            failCheck("must be one of %s, but holds %s".formatted(states, found));
                         }
                         states = states.stream()
                                 .filter(state -> state.valueId() == valueId)

@@ -28,7 +28,7 @@ final class StoredExpiryChecker {
     void recordAcknowledgement(Key key, Version version) {
         nodes.getAllNodes().stream()
                 .flatMap(node -> Stream.ofNullable(node.getStoredValue(key)))
-                .filter(stored -> !stored.isTombstone() && stored.version().equals(version))
+                .filter(stored -> version.equals(ReportChecker.findReportVersion(stored)))
                 .mapToLong(VersionedValue::expiresAtMillis)
                 .max()
                 .ifPresent(expiry -> storedExpiries
@@ -40,11 +40,14 @@ final class StoredExpiryChecker {
     Consumer<@Nullable VersionedValue> beginRead(Key key) {
         Map<Version, Long> expiries = Map.copyOf(storedExpiries.getOrDefault(key, Map.of()));
         return value -> {
-            if (value != null && value.expiresAtMillis() > expiries.getOrDefault(value.version(), Long.MAX_VALUE)) {
+            Version version = value == null ? null : ReportChecker.findReportVersion(value);
+            if (value != null
+                    && version != null
+                    && value.expiresAtMillis() > expiries.getOrDefault(version, Long.MAX_VALUE)) {
                 throw new CheckFailure(
                         Check.P2_FRESH_READ,
                         "a read of key %s returned %s with expiry %d, which was acknowledged with expiry %d"
-                                .formatted(key, value, value.expiresAtMillis(), expiries.get(value.version())));
+                                .formatted(key, value, value.expiresAtMillis(), expiries.get(version)));
             }
         };
     }

@@ -7,7 +7,9 @@ import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.ScanPage;
+import dev.tessaline.core.replication.UpdateResult;
 import dev.tessaline.core.replication.WriteResult;
+import dev.tessaline.core.replication.command.ConditionalSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
@@ -73,14 +75,21 @@ final class TimeChecker {
     private void checkExpiry(Key key) {
         long earliestMillis = simulation.getTrueTimeMillis() + TIME_TO_LIVE_MILLIS - TOLERANCE_MILLIS;
         Expiry expiry = Expiry.ofTimeToLive(TIME_TO_LIVE_MILLIS);
-        this.<WriteResult>sendRequest((service, call) -> service.set(key, VALUE, expiry, call), _ -> {
+        Runnable onWritten = () -> {
             long latestMillis = simulation.getTrueTimeMillis() + TIME_TO_LIVE_MILLIS + TOLERANCE_MILLIS;
             for (int index = 0; index < READS_PER_EXPIRING_KEY; index++) {
                 runAfter(
                         random.nextLong(2 * TIME_TO_LIVE_MILLIS),
                         () -> checkExpiresBetween(key, earliestMillis, latestMillis));
             }
-        });
+        };
+        if (random.nextBoolean()) {
+            this.<WriteResult>sendRequest(
+                    (service, call) -> service.set(key, VALUE, expiry, call), _ -> onWritten.run());
+        } else {
+            var update = new ConditionalSet(VALUE, ConditionalSet.Condition.IF_ABSENT, expiry, false);
+            this.<UpdateResult>sendRequest((service, call) -> service.update(key, update, call), _ -> onWritten.run());
+        }
     }
 
     private void checkExpiresBetween(Key key, long earliestMillis, long latestMillis) {
@@ -127,7 +136,7 @@ final class TimeChecker {
         long beforeSetMillis = simulation.getTrueTimeMillis() - PLAIN_WRITE_TOLERANCE_MILLIS;
         Runnable checkValue =
                 () -> this.<@Nullable VersionedValue>sendRequest((service, call) -> service.get(key, call), value -> {
-                    if (value != null && value.version().isReport()) {
+                    if (value != null && value.getEventTimeMillis().isPresent()) {
                         throw new CheckFailure(
                                 Check.REPORT_ORDER, "key %s took a report from before its SET".formatted(key));
                     }
@@ -155,13 +164,19 @@ final class TimeChecker {
     }
 
     private Call sendReport(Key key, long eventTimeMillis, Runnable onSuccess) {
+        connections.announceReportRestore(key);
         return this.<WriteResult>sendRequest(
                 (service, call) -> service.setNewer(key, new EventTimeWrite(eventTimeMillis, VALUE), call),
                 _ -> onSuccess.run());
     }
 
     private void readPresence(Key key, Consumer<Boolean> onResult) {
-        if (random.nextBoolean()) {
+        if (random.nextInt(3) == 0) {
+            var update = new ConditionalSet(VALUE, ConditionalSet.Condition.IF_PRESENT, null, false);
+            this.<UpdateResult>sendRequest(
+                    (service, call) -> service.update(key, update, call),
+                    result -> onResult.accept(result.number() == 1));
+        } else if (random.nextBoolean()) {
             this.<@Nullable VersionedValue>sendRequest(
                     (service, call) -> service.get(key, call), value -> onResult.accept(value != null));
         } else {

@@ -2,15 +2,19 @@ package dev.tessaline.simulator.client;
 
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.simulator.environment.WallClockRange;
 import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
 import dev.tessaline.simulator.time.Scheduler;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Open-loop load through random running members. Requests come in short bursts for one key, so that they overlap, and
@@ -33,6 +37,8 @@ public final class Workload {
     private final List<Key> registerKeys;
     private final List<Key> eventKeys;
     private final Map<SimulatedNode, Long> failureCounts = new LinkedHashMap<>();
+    private final Map<SimulatedNode, String> firstFailures = new HashMap<>();
+    private @Nullable MixedWorkload mixedWorkload;
     private boolean stopped;
     private int openCount;
     private long successCount;
@@ -56,9 +62,29 @@ public final class Workload {
         new TimeChecker(nodes, client.getConnections(), () -> stopped).startSequences();
     }
 
-    /** Adds the requests of a {@link ReportOrderChecker}, under the same condition. */
-    public void startReportOrderChecks() {
-        new ReportOrderChecker(nodes, client, () -> stopped).startKeys();
+    /**
+     * Adds the requests of a {@link ReportOrderChecker}, under the same condition.
+     *
+     * @param wrongFloorKeys keys that were set while all clocks were far ahead
+     */
+    public void startReportOrderChecks(List<Key> wrongFloorKeys) {
+        new ReportOrderChecker(nodes, client, () -> stopped, wrongFloorKeys).startKeys();
+    }
+
+    /**
+     * Adds the requests of a {@link MixedWorkload}.
+     *
+     * @param correctClusterTime whether the clocks of at most one rack are wrong
+     */
+    public void startMixedRequests(Duration meanInterval, boolean correctClusterTime) {
+        WallClockRange clocks = nodes.getSimulation().getWallClockRange();
+        mixedWorkload = new MixedWorkload(
+                nodes,
+                client,
+                this,
+                () -> (correctClusterTime ? clocks.getTrueMillis() : clocks.getLatestMillis())
+                        + TimeChecker.PLAIN_WRITE_TOLERANCE_MILLIS);
+        mixedWorkload.sendPeriodicBurst(meanInterval);
     }
 
     /** Sends an additional burst for a key whose range {@code node} sees in a handoff or a takeover, if it sees any. */
@@ -70,6 +96,10 @@ public final class Workload {
                         node.getState(registerKeys.get(index).getToken()).descriptor()))
                 .findFirst()
                 .ifPresent(this::sendBurst);
+        if (mixedWorkload != null) {
+            mixedWorkload.sendBurstForAnyKey(
+                    key -> isMoving(node.getState(key.getToken()).descriptor()));
+        }
     }
 
     public void stopSending() {
@@ -87,6 +117,24 @@ public final class Workload {
         return registerKeys;
     }
 
+    public List<MixedKeyClient> getMixedKeyClients() {
+        return mixedWorkload == null ? List.of() : mixedWorkload.getClients();
+    }
+
+    /** Returns the number of calls on mixed keys, by command and outcome. */
+    public Map<String, Long> getMixedCallCounts() {
+        return mixedWorkload == null ? Map.of() : mixedWorkload.getCounts();
+    }
+
+    /** Ends the use of the mixed keys, whose histories have been checked. */
+    public void forgetMixedKeys() {
+        mixedWorkload = null;
+    }
+
+    boolean isStopped() {
+        return stopped;
+    }
+
     public long getSuccessCount() {
         return successCount;
     }
@@ -99,6 +147,11 @@ public final class Workload {
     /** Returns the coordinators that have given an error reply. */
     public List<SimulatedNode> getFailingCoordinators() {
         return List.copyOf(failureCounts.keySet());
+    }
+
+    /** Returns the time and the cause of the first error reply of {@code coordinator}, if it gave one. */
+    public @Nullable String describeFirstFailure(SimulatedNode coordinator) {
+        return firstFailures.get(coordinator);
     }
 
     private static boolean isMoving(RangeDescriptor descriptor) {
@@ -134,14 +187,19 @@ public final class Workload {
             return;
         }
         SimulatedNode coordinator = members.get(random.nextInt(members.size()));
-        Call call = startRequest(coordinator, keyIndex);
+        trackCall(coordinator, startRequest(coordinator, keyIndex), () -> false);
+    }
+
+    /** A failure for which {@code isExpectedFailure} holds does not count against {@code coordinator}. */
+    void trackCall(SimulatedNode coordinator, Call call, BooleanSupplier isExpectedFailure) {
         openCount++;
         call.addListener(() -> {
             openCount--;
             if (call.isSuccessful()) {
                 successCount++;
-            } else if (coordinator.isRunning()) {
+            } else if (coordinator.isRunning() && !isExpectedFailure.getAsBoolean()) {
                 failureCounts.merge(coordinator, 1L, Long::sum);
+                firstFailures.computeIfAbsent(coordinator, _ -> "at %s: %s".formatted(scheduler.getTime(), call));
             }
         });
     }

@@ -5,6 +5,7 @@ import dev.tessaline.core.node.admin.NodeAdmin;
 import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.node.status.InitProgress;
+import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.runtime.Callback;
@@ -18,6 +19,7 @@ import dev.tessaline.simulator.check.LostStoreChecker;
 import dev.tessaline.simulator.check.ProcessIdentityChecker;
 import dev.tessaline.simulator.client.Call;
 import dev.tessaline.simulator.client.CheckedClient;
+import dev.tessaline.simulator.client.MixedKeyClient;
 import dev.tessaline.simulator.client.Workload;
 import dev.tessaline.simulator.client.WorkloadSettings;
 import dev.tessaline.simulator.environment.NetworkRule;
@@ -198,6 +200,7 @@ public final class SimulatedCluster {
         client.finishHistories();
         nodes.notifyObservers(NodeObserver::onDataLossAccepted);
         usedKeys.clear();
+        workloads.forEach(Workload::forgetMixedKeys);
     }
 
     public void runFor(Duration duration) {
@@ -231,14 +234,26 @@ public final class SimulatedCluster {
                         Check.AVAILABILITY, "%s failed a request for key %s".formatted(coordinator, key));
             }
         }
+        for (Workload workload : workloads) {
+            workload.getMixedKeyClients().forEach(keyClient -> verifyMixedKey(keyClient, members));
+        }
         client.finishHistories();
     }
 
-    /** Makes {@link #verifyFinalState} step all clocks by {@code maxLead} while it waits for the purge, and allow the dates of reset keys. */
+    private void verifyMixedKey(MixedKeyClient keyClient, List<SimulatedNode> members) {
+        SimulatedNode coordinator = members.get(Math.floorMod(keyClient.getKey().getToken(), members.size()));
+        Call call = keyClient
+                .openPipeline(coordinator)
+                .startUpdate(keyClient.createSet().withGet(), Expiry.NONE);
+        if (!awaitReply(call).isSuccessful()) {
+            throw new CheckFailure(
+                    Check.AVAILABILITY, "%s failed a proposal for key %s".formatted(coordinator, keyClient.getKey()));
+        }
+    }
+
+    /** Makes {@link #verifyFinalState} step all clocks by {@code maxLead} while it waits for the purge. */
     public void expectFutureTimestamps(Duration maxLead) {
         maxTimestampLead = maxLead;
-        liveness.allowWrongClusterTime();
-        liveness.allowDateRecords();
     }
 
     private void awaitTombstonesPurged() {

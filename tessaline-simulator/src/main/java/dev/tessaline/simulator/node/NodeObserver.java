@@ -15,7 +15,7 @@ public interface NodeObserver {
     /** The node's disk now holds {@code record} or a later one. */
     default void onRecordStored(SimulatedNode node, KeyedValue record) {}
 
-    /** A job or a RESTOREREPORT is about to write a report of {@code key}. */
+    /** A client or a job is about to write a report of {@code key}. */
     default void onReportRestoreStarted(Key key) {}
 
     /** A range deletion or a purge has become durable. */

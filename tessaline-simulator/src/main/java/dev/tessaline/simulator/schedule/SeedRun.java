@@ -1,6 +1,7 @@
 package dev.tessaline.simulator.schedule;
 
 import dev.tessaline.core.ring.TokenScheme;
+import dev.tessaline.core.store.Key;
 import dev.tessaline.simulator.check.Check;
 import dev.tessaline.simulator.check.CheckFailure;
 import dev.tessaline.simulator.client.BackupClient;
@@ -11,6 +12,7 @@ import dev.tessaline.simulator.environment.Packet;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -23,6 +25,8 @@ public final class SeedRun {
     private static final double UPGRADE_PROBABILITY = 0.15;
     private static final double CONTESTED_CREATION_PROBABILITY = 0.3;
     private static final double INDEPENDENT_TOKENS_PROBABILITY = 0.3;
+    private static final int SEEDS_PER_RUN_WITHOUT_MIXED_KEYS = 11;
+    private static final int SEEDS_PER_REPORT_ORDER_RUN = 3;
     private static final int SEEDS_PER_BACKUP_RUN = 4;
     private static final int SEEDS_PER_RESTORE_RUN = 2;
     private static final int SEEDS_PER_OVERLOAD_RUN = 5;
@@ -112,8 +116,9 @@ public final class SeedRun {
             cluster.initialize(context.parameters.founderCount());
             cluster.awaitSettled();
         }
+        List<Key> wrongFloorKeys = List.of();
         if (hasFutureTimestamps) {
-            FutureTimestamps.purgeUnderWrongClocks(context, clocks);
+            wrongFloorKeys = FutureTimestamps.purgeUnderWrongClocks(context, clocks);
             counts.put("runs with timestamps far in the future", 1L);
         }
         for (int index = 0; index < WATCHED_TOKEN_COUNT; index++) {
@@ -121,18 +126,20 @@ public final class SeedRun {
         }
         Workload workload = cluster.startWorkload(context.parameters.workload());
 
+        if (seed % SEEDS_PER_RUN_WITHOUT_MIXED_KEYS != 0) {
+            workload.startMixedRequests(
+                    context.parameters.workload().meanInterval().multipliedBy(2), clocks.isConfinedToOneRack());
+        }
         BackupClient backups = seed % SEEDS_PER_BACKUP_RUN == 0
                 ? cluster.getClient().startBackups(context.nodes, workload.getRegisterKeys())
                 : null;
 
         if (clocks.isConfinedToOneRack()) {
             workload.startTimeChecks();
-            if (hasFutureTimestamps) {
-                workload.startReportOrderChecks();
+            if (hasFutureTimestamps || seed % SEEDS_PER_REPORT_ORDER_RUN == 0) {
+                workload.startReportOrderChecks(wrongFloorKeys);
             }
             counts.put("runs with checks against true time", 1L);
-        } else {
-            cluster.getLiveness().allowWrongClusterTime();
         }
         FaultSchedule schedule = new FaultSchedule(context, clocks, workload);
         cluster.getClient()
@@ -151,6 +158,7 @@ public final class SeedRun {
         }
         // Later writes would repair what the faults left behind, and so hide a replica that does not converge.
         context.scheduler.schedule(context.random.drawMillis(1, 5000), workload::stopSending);
+        counts.putAll(workload.getMixedCallCounts());
         if (context.parameters.profile() == RunProfile.UNLIMITED_DAMAGE) {
             cluster.runFor(UNLIMITED_DAMAGE_FINAL_DURATION);
             cluster.getClient().finishHistories();
@@ -181,7 +189,8 @@ public final class SeedRun {
             if (!profile.allowsFailedRequestAt(coordinator)) {
                 throw new CheckFailure(
                         Check.AVAILABILITY,
-                        "%s failed a request in a run with profile %s".formatted(coordinator, profile));
+                        "%s failed a request in a run with profile %s, first %s"
+                                .formatted(coordinator, profile, workload.describeFirstFailure(coordinator)));
             }
         }
     }

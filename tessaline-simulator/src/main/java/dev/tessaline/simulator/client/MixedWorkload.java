@@ -1,0 +1,280 @@
+package dev.tessaline.simulator.client;
+
+import dev.tessaline.checker.conditional.KeyCommand;
+import dev.tessaline.checker.conditional.KeyReply;
+import dev.tessaline.core.replication.Expiry;
+import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.RequestId;
+import dev.tessaline.simulator.environment.Simulation;
+import dev.tessaline.simulator.node.NodeRegistry;
+import dev.tessaline.simulator.node.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/**
+ * Mixes conditional commands, blind writes and reports on the same keys. A burst sends several pipelines for one key
+ * through random members. Each key has a random subset of the commands, so that some are pure counters or locks. Keys
+ * are replaced from time to time, because each uncertain write can explain away one later fault of its key.
+ */
+final class MixedWorkload {
+    private static final int KEY_COUNT = 6;
+    private static final int MAX_CALLS_PER_KEY = 150;
+    private static final int MAX_PIPELINE_COUNT = 4;
+    private static final int MAX_PIPELINE_LENGTH = 5;
+    private static final int MAX_ATTEMPT_COUNT = 3;
+    private static final int MAX_TIME_TO_LIVE_MILLIS = 3000;
+    private static final int MAX_EVENT_AGE_MILLIS = 3000;
+    private static final int MAX_EVENT_LEAD_MILLIS = 10_000;
+    private static final List<Long> INCREMENTS = List.of(1L, 1000L, 1_000_000L);
+    private static final Duration MAX_BURST_DURATION = Duration.ofMillis(128);
+    private static final Duration MAX_RESEND_DELAY = Duration.ofSeconds(4);
+    private static final Duration MAX_WATCH_DURATION = Duration.ofSeconds(32);
+
+    private final NodeRegistry nodes;
+    private final Simulation simulation;
+    private final CheckedClient client;
+    private final Workload workload;
+    private final LongSupplier maxWriteTimeMillis;
+    private final RandomGenerator random;
+    private final List<MixedKey> activeKeys = new ArrayList<>();
+    private final List<MixedKeyClient> allClients = new ArrayList<>();
+    private final Map<String, Long> counts = new TreeMap<>();
+
+    private enum Command {
+        GET,
+        SCAN,
+        SET,
+        DEL,
+        SET_NX,
+        SET_XX,
+        SET_IFEQ,
+        SET_GET,
+        INCRBY,
+        APPEND,
+        WATCH,
+        IDENTIFIED_WRITE,
+        SETNEWER,
+        RESTOREREPORT,
+        RESETEVENTTIME
+    }
+
+    MixedWorkload(NodeRegistry nodes, CheckedClient client, Workload workload, LongSupplier maxWriteTimeMillis) {
+        this.nodes = nodes;
+        this.simulation = nodes.getSimulation();
+        this.client = client;
+        this.workload = workload;
+        this.maxWriteTimeMillis = maxWriteTimeMillis;
+        this.random = simulation.createRandom();
+        while (activeKeys.size() < KEY_COUNT) {
+            activeKeys.add(new MixedKey());
+        }
+    }
+
+    List<MixedKeyClient> getClients() {
+        return allClients;
+    }
+
+    Map<String, Long> getCounts() {
+        return counts;
+    }
+
+    void sendPeriodicBurst(Duration meanInterval) {
+        if (!workload.isStopped()) {
+            sendBurst(random.nextInt(1 + random.nextInt(KEY_COUNT)));
+            simulation
+                    .getScheduler()
+                    .schedule(
+                            Duration.ofNanos((long) (meanInterval.toNanos() * random.nextExponential())),
+                            () -> sendPeriodicBurst(meanInterval));
+        }
+    }
+
+    /** Sends a burst for one key that satisfies {@code filter}, if there is one. */
+    void sendBurstForAnyKey(Predicate<Key> filter) {
+        int firstIndex = random.nextInt(KEY_COUNT);
+        for (int index = firstIndex; index < firstIndex + KEY_COUNT; index++) {
+            if (filter.test(activeKeys.get(index % KEY_COUNT).keyClient.getKey())) {
+                sendBurst(index % KEY_COUNT);
+                return;
+            }
+        }
+    }
+
+    private void sendBurst(int keyIndex) {
+        if (activeKeys.get(keyIndex).callCount > MAX_CALLS_PER_KEY) {
+            activeKeys.set(keyIndex, new MixedKey());
+        }
+        for (int count = 1 + random.nextInt(MAX_PIPELINE_COUNT); count > 0; count--) {
+            runOnRandomMember(MAX_BURST_DURATION, activeKeys.get(keyIndex)::sendPipeline);
+        }
+    }
+
+    /** Every order of magnitude down to a thousandth of {@code maxDelay} is likely. */
+    private void runOnRandomMember(Duration maxDelay, Consumer<SimulatedNode> action) {
+        Duration delay = Duration.ofNanos(random.nextLong(maxDelay.toNanos() >> random.nextInt(11)));
+        simulation.getScheduler().schedule(delay, () -> {
+            List<SimulatedNode> members = nodes.getRunningMembers();
+            if (!workload.isStopped() && !members.isEmpty()) {
+                action.accept(members.get(random.nextInt(members.size())));
+            }
+        });
+    }
+
+    private <T> T drawElement(List<T> elements) {
+        return elements.get(random.nextInt(elements.size()));
+    }
+
+    private final class MixedKey {
+        private final List<Command> commands = new ArrayList<>(List.of(Command.GET));
+        private final boolean hasExpiries = random.nextInt(4) == 0;
+        private final boolean hasEarlyReports = random.nextBoolean();
+        private final MixedKeyClient keyClient;
+        private int callCount;
+        private int openCallCount;
+
+        MixedKey() {
+            boolean hasReports = random.nextInt(3) == 0;
+            Set<Command> allowed =
+                    EnumSet.range(Command.GET, hasReports ? Command.RESETEVENTTIME : Command.IDENTIFIED_WRITE);
+            double probability = drawElement(List.of(0.15, 0.4, 1.0));
+            allowed.stream().filter(_ -> random.nextDouble() < probability).forEach(commands::add);
+            commands.add(drawElement(List.copyOf(EnumSet.range(Command.DEL, Command.IDENTIFIED_WRITE))));
+            if (hasReports) {
+                commands.addAll(List.of(Command.SETNEWER, Command.SETNEWER));
+            }
+            if (random.nextBoolean()) {
+                commands.add(random.nextBoolean() ? Command.SET : Command.DEL);
+            }
+            keyClient = client.createMixedKeyClient(
+                    Key.of("mixed-" + allClients.size()), new MixedKeyClient.Settings(hasReports, maxWriteTimeMillis));
+            allClients.add(keyClient);
+        }
+
+        void sendPipeline(SimulatedNode coordinator) {
+            MixedKeyClient.Pipeline pipeline = keyClient.openPipeline(coordinator);
+            for (int count = random.nextInt(3) == 0 ? 1 + random.nextInt(MAX_PIPELINE_LENGTH) : 1; count > 0; count--) {
+                Command command = drawElement(commands);
+                if (command == Command.IDENTIFIED_WRITE) {
+                    sendIdentifiedWrite(coordinator);
+                } else {
+                    trackCall(command.name(), coordinator, startCommand(command, pipeline), false);
+                }
+            }
+        }
+
+        private Call startCommand(Command command, MixedKeyClient.Pipeline pipeline) {
+            return switch (command) {
+                case GET -> pipeline.startGet();
+                case SCAN -> pipeline.startScan();
+                case SET -> pipeline.startSet(drawExpiry());
+                case DEL -> pipeline.startDelete();
+                case SET_NX -> pipeline.startUpdate(keyClient.createSet().withNx(), drawExpiry());
+                case SET_XX -> pipeline.startUpdate(keyClient.createSet().withXx(), drawExpiry());
+                case SET_IFEQ -> pipeline.startUpdate(createCompareAndSet(), drawExpiry());
+                case SET_GET ->
+                    pipeline.startUpdate(
+                            (random.nextBoolean() ? keyClient.createSet() : createCompareAndSet()).withGet(),
+                            drawExpiry());
+                case INCRBY -> pipeline.startUpdate(KeyCommand.createIncrement(drawElement(INCREMENTS)), Expiry.NONE);
+                case APPEND -> pipeline.startUpdate(keyClient.createAppend(), Expiry.NONE);
+                case WATCH, IDENTIFIED_WRITE ->
+                    pipeline.startWatch(
+                            random.nextLong(),
+                            revision -> runOnRandomMember(
+                                    MAX_WATCH_DURATION,
+                                    node -> sendAttempts("revision condition", revision.createWrite(), node)));
+                case SETNEWER -> pipeline.startReport(drawEventTimeMillis(), drawExpiry());
+                case RESTOREREPORT -> pipeline.startRestore(drawEventTimeMillis());
+                case RESETEVENTTIME -> pipeline.startReset();
+            };
+        }
+
+        private KeyCommand createCompareAndSet() {
+            String expectedValue = keyClient.getLastSeenValue();
+            return expectedValue == null
+                    ? keyClient.createSet().withNx()
+                    : keyClient.createSet().withIfEq(expectedValue);
+        }
+
+        private Expiry drawExpiry() {
+            return hasExpiries && random.nextBoolean()
+                    ? Expiry.ofUnixTime(simulation.getTrueTimeMillis() + random.nextInt(MAX_TIME_TO_LIVE_MILLIS))
+                    : Expiry.NONE;
+        }
+
+        /** Early reports are ahead of every write's time, so most of them must take effect. */
+        private long drawEventTimeMillis() {
+            return simulation.getTrueTimeMillis()
+                    + (hasEarlyReports ? MAX_EVENT_LEAD_MILLIS : 0)
+                    - random.nextInt(MAX_EVENT_AGE_MILLIS >> random.nextInt(11));
+        }
+
+        private void sendIdentifiedWrite(SimulatedNode coordinator) {
+            KeyCommand command = switch (random.nextInt(3)) {
+                case 0 -> keyClient.createAppend();
+                case 1 -> keyClient.createSet().withNx();
+                default -> createCompareAndSet();
+            };
+            var requestId = new RequestId(simulation.getTrueTimeMillis() * 1000, random.nextLong());
+            sendAttempts("request id", keyClient.createIdentifiedWrite(command, requestId), coordinator);
+        }
+
+        private void sendAttempts(String name, MixedKeyClient.IdentifiedWrite write, SimulatedNode coordinator) {
+            sendAttempt(name, write, coordinator, 1 + random.nextInt(MAX_ATTEMPT_COUNT));
+        }
+
+        /** The next attempt does not wait for the reply, and follows a success too. */
+        private void sendAttempt(
+                String name, MixedKeyClient.IdentifiedWrite write, SimulatedNode coordinator, int remainingCount) {
+            Call call = write.startAttempt(coordinator, remainingCount == 1);
+            trackCall(name, coordinator, call, true);
+            call.addListener(() -> counts.merge(
+                    "mixed " + name + " applied",
+                    call.getReply().equals(KeyReply.ofBoolean(true)) ? 1L : 0L,
+                    Long::sum));
+            if (remainingCount > 1) {
+                runOnRandomMember(MAX_RESEND_DELAY, node -> sendAttempt(name, write, node, remainingCount - 1));
+            }
+        }
+
+        /**
+         * A blind write or eight changes can hide whether a proposal took effect, which then ends as UNCERTAIN without a
+         * fault. That needs another call during it, or after the time of its request id, and is no timeout.
+         */
+        private void trackCall(String name, SimulatedNode coordinator, Call call, boolean hasRequestId) {
+            boolean startedAlone = openCallCount++ == 0 && !hasRequestId;
+            int callNumber = ++callCount;
+            call.setDescription("%s of %s from %s"
+                    .formatted(
+                            name, keyClient.getKey(), simulation.getScheduler().getTime()));
+            long earlyReplyLimitNanos = simulation.getScheduler().getTimeNanos()
+                    + nodes.getSettings()
+                                    .protocol()
+                                    .replication()
+                                    .requestTimeout()
+                                    .toNanos()
+                            / 2;
+            call.addListener(() -> {
+                openCallCount--;
+                counts.merge("mixed %s %s".formatted(name, call.getOutcome()), 1L, Long::sum);
+            });
+            workload.trackCall(coordinator, call, () -> {
+                RequestException failure = call.getFailure();
+                return failure != null
+                        && failure.getKind() == RequestException.Kind.UNCERTAIN
+                        && !(startedAlone && callNumber == callCount)
+                        && simulation.getScheduler().getTimeNanos() < earlyReplyLimitNanos;
+            });
+        }
+    }
+}
