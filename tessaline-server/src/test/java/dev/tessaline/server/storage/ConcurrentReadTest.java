@@ -12,6 +12,7 @@ import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.cold.RocksDatabase;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.log.LogReader;
+import dev.tessaline.server.storage.records.Checkpoint;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -93,6 +94,28 @@ class ConcurrentReadTest {
                 }
                 assertThat(records.read(key)).isEqualTo(TestStore.createValue(30, 50_000));
             }
+        }
+    }
+
+    @Test
+    void readOfAHeaderUpdateStartsAgainIfALaterRecordReachesTheTables() throws IOException {
+        Key key = keys.getFirst();
+        try (var store = new TestStore(directory)) {
+            store.write(key, TestStore.createValue(1, VALUE_BYTES));
+            store.write(key, VersionedValue.createPlaceholder(new Version(2, 1)));
+        }
+        try (DataDirectory files = DataDirectory.open(directory);
+                RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL)) {
+            RecordBuffer record = RecordBuffer.of(key, null);
+            long address = records.hot().readHeader(record, record);
+
+            TestStore.appendRecord(
+                    new LogWriter(records, files, Runnable::run, Runnable::run),
+                    key,
+                    TestStore.createValue(3, VALUE_BYTES));
+            new Checkpoint(records).advanceTo(Long.MAX_VALUE);
+
+            assertThat(records.loadBaseValue(address, record, VALUE_BYTES)).isFalse();
         }
     }
 

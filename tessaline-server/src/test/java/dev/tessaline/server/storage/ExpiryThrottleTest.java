@@ -42,6 +42,15 @@ class ExpiryThrottleTest {
     }
 
     @Test
+    void admitsAllPrepares() {
+        var prepare =
+                new KeyedValue(Key.of("k"), VersionedValue.createPlaceholder(new Version(1000 * WRITE_TIME_MILLIS, 1)));
+
+        assertThat(measureWriteRate(PackedRecords.of(Collections.nCopies(BATCH_KEY_COUNT, prepare)), 1, true, 2))
+                .isEqualTo(100_000);
+    }
+
+    @Test
     void admitsEverythingOnceNoBacklogIsReported() {
         measureWriteRate(SHORT_LIVED, 1, true, 1);
         measureWriteRate(SHORT_LIVED, 1, false, 10);

@@ -103,6 +103,19 @@ class PromiseStorageTest {
     }
 
     @Test
+    void theLargestRecordTakesAPromise() throws IOException {
+        var key = new Key(1, new byte[Key.MAX_BYTES]);
+        VersionedValue value = TestStore.createValue(50, VersionedValue.MAX_VALUE_BYTES)
+                .withExtension(RecordExtension.ofPromise(new Version(50, 1)));
+
+        store.write(key, value);
+        store.write(key, PREPARE);
+        restart();
+
+        assertThat(store.read(key)).isEqualTo(addPromise(value));
+    }
+
+    @Test
     void aPageOfAScanCountsTheValuesOfPreparedKeys() {
         for (long token : LongStream.range(0, 5).toArray()) {
             store.write(createKey(token), TestStore.createValue(50, 20_000));

@@ -175,7 +175,7 @@ public record RecordDatabase(HotStore hot, ColdStore cold, StorageSettings setti
      * Gives {@code record}, the header update at {@code address}, its value, or only the length if that exceeds {@code
      * maxValueBytes}. Returns false if the caller must read the key's latest entry again.
      */
-    boolean loadBaseValue(long address, RecordBuffer record, int maxValueBytes) throws IOException {
+    public boolean loadBaseValue(long address, RecordBuffer record, int maxValueBytes) throws IOException {
         RecordHeader header = Objects.requireNonNull(record.toHeader());
         long baseAddress = hot.readBaseHeader(address, record);
         boolean loaded;
