@@ -37,6 +37,9 @@ final class HostProcesses {
                 getPath(node, "").toString());
         Collections.addAll(arguments, "--listen", address.host(), "--port", Integer.toString(address.port()));
         Collections.addAll(arguments, "--seeds", layout.formatSeeds());
+        if (startArguments.stream().noneMatch(argument -> argument.startsWith("--cluster-name"))) {
+            arguments.add("--cluster-name=scale");
+        }
         arguments.addAll(startArguments);
         Process process = launchCommand(arguments, getLogFile(node));
         Files.writeString(getPath(node, ".pid"), Long.toString(process.pid()));

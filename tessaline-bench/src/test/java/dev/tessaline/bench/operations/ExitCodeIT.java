@@ -6,10 +6,12 @@ import static dev.tessaline.bench.operations.ProgramResult.runTessaline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.bench.cluster.Commands;
+import dev.tessaline.bench.cluster.LoopbackHosts;
 import dev.tessaline.bench.cluster.Polling;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +35,22 @@ class ExitCodeIT {
     void unwritableOutputIsAFailure() throws Exception {
         runProgram("bash", "-c", "\"$0\" --version >/dev/full", Commands.getLauncher())
                 .assertFailure(1, "cannot write to standard output");
+    }
+
+    @Test
+    void blankNodeBeyondLoopbackNeedsAClusterName(@TempDir Path directory) throws Exception {
+        runTessaline(
+                        "start",
+                        "--name=n1",
+                        "--rack=r1",
+                        "--memory=256m",
+                        "--data-dir=" + directory.resolve("data"),
+                        "--port=" + new LoopbackHosts(0).createHost(0).address().port(),
+                        "--listen=0.0.0.0",
+                        "--advertise=127.0.0.1",
+                        "--cluster-secret=" + UUID.randomUUID(),
+                        "--password=" + UUID.randomUUID())
+                .assertFailure(2, "needs --cluster-name");
     }
 
     @Test

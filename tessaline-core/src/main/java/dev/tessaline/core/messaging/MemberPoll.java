@@ -32,7 +32,7 @@ public final class MemberPoll<Q extends Encodable, R extends Encodable> {
     private final List<Duration> attemptTimeouts;
 
     /** The reply of {@code member}, with the monotonic times of its request and of its arrival. */
-    public record Response<R>(Member member, R reply, long requestNanos, long replyNanos) {
+    public record Response<R>(Member member, ProcessStamp stamp, R reply, long requestNanos, long replyNanos) {
         public Duration getRoundTrip() {
             return Duration.ofNanos(replyNanos - requestNanos);
         }
@@ -131,7 +131,11 @@ public final class MemberPoll<Q extends Encodable, R extends Encodable> {
             pendingWork.add(rpc.call(method, member.address(), request, timeout, (stamp, reply) -> {
                 if (stamp.nodeId().equals(member.id())) {
                     addResponse(new Response<>(
-                            member, reply, requestNanos, environment.clock().getTimeNanos()));
+                            member,
+                            stamp,
+                            reply,
+                            requestNanos,
+                            environment.clock().getTimeNanos()));
                 }
             }));
         }

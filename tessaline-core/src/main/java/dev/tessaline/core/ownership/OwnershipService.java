@@ -46,8 +46,10 @@ import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.time.BootClockCheck;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,12 +75,13 @@ public final class OwnershipService {
 
     /** The parts that exist once the identity of the node is known. */
     private record Components(
-            NodeId local,
+            ProcessRef process,
             StartMode mode,
             RangeTable table,
             RangeCommitter committer,
             StatusReporter reporter,
-            DelayedConfirmation confirmation) {}
+            DelayedConfirmation confirmation,
+            CopyCensus census) {}
 
     public OwnershipService(
             OwnershipSettings settings,
@@ -156,20 +159,15 @@ public final class OwnershipService {
         RangeClient client = new RangeClient(context, table, committer, rpc);
         DelayedConfirmation confirmation = new DelayedConfirmation(context, table, committer);
         StatusReporter reporter = new StatusReporter(context, table, committer, publishedRanges, confirmation);
-        components = new Components(local.id(), mode, table, committer, reporter, confirmation);
+        CopyCensus census = new CopyCensus(context, rpc);
+        components = new Components(process, mode, table, committer, reporter, confirmation, census);
 
         restoreRanges(table, committer.getDurableRecords(), mode);
         table.updateRanges(
                 salvagedRanges, range -> range.setRecord(range.getRecord().withHoldsData(true)));
 
         committer.setReconciler(new RangeReconciler(
-                context,
-                table,
-                committer,
-                client,
-                new CopyCensus(context, table, rpc),
-                rangeTransfer,
-                membershipControl)::reconcileRanges);
+                context, table, committer, client, census, rangeTransfer, membershipControl)::reconcileRanges);
         committer.runAfterCommit(onDurable);
         new DisputedProof(context, table, committer, confirmation).startVerification(mode);
         if (settings.diskTrust() == DiskTrust.ALWAYS) {
@@ -222,13 +220,8 @@ public final class OwnershipService {
 
     /** Returns the ranges that this node owns, and of which it is known to have every store that it acknowledged. */
     public RangeSet findProvedRanges() {
-        return components == null
-                ? RangeSet.EMPTY
-                : RangeSet.of(components.table().getRanges().stream()
-                        .filter(range -> range.getRole() == Role.OWNER
-                                && !range.getRecord().isUnproved())
-                        .map(LocalRange::getTokens)
-                        .toList());
+        return findRanges(
+                range -> range.getRole() == Role.OWNER && !range.getRecord().isUnproved());
     }
 
     /**
@@ -244,19 +237,38 @@ public final class OwnershipService {
         return lackedProof;
     }
 
+    /** Returns the ranges of which this node may hold records, in any role. */
+    public RangeSet findCopies() {
+        return findRanges(range -> range.getRecord().holdsData());
+    }
+
     /**
      * Accepts data loss for {@code ranges}: where this node is the target and its rack gets no voting owner otherwise, it
-     * merges every retained copy and becomes the owner. The request does not survive a restart, or the loss of a copy.
+     * merges every retained copy and becomes the owner. The request ends once a member runs another process than that in
+     * {@code processes}.
      *
      * @return the part of {@code ranges} that this node is the target of
      */
-    public RangeSet recoverRanges(RangeSet ranges) {
-        if (components == null) {
+    public RangeSet recoverRanges(RangeSet ranges, Map<NodeId, ProcessRef> processes) {
+        if (components == null || !processes.containsValue(components.process())) {
             return RangeSet.EMPTY;
         }
-        RangeSet targetRanges = ranges.intersect(clusterView.getTokenMap().getTargetRanges(components.local()));
-        components.table().updateRanges(targetRanges, range -> range.getWork().requestRecovery());
+        RangeSet targetRanges = ranges.intersect(
+                clusterView.getTokenMap().getTargetRanges(components.process().node()));
+        if (!targetRanges.isEmpty()) {
+            components.census().reset();
+        }
+        components.table().updateRanges(targetRanges, range -> range.getWork().requestRecovery(processes));
         components.committer().requestCycle();
         return targetRanges;
+    }
+
+    private RangeSet findRanges(Predicate<LocalRange> predicate) {
+        return components == null
+                ? RangeSet.EMPTY
+                : RangeSet.of(components.table().getRanges().stream()
+                        .filter(predicate)
+                        .map(LocalRange::getTokens)
+                        .toList());
     }
 }

@@ -174,6 +174,7 @@ public final class SlotReporter implements SlotReports {
                             responses.stream()
                                     .map(response -> new MemberPoll.Response<>(
                                             response.member(),
+                                            response.stamp(),
                                             response.reply().body(),
                                             response.requestNanos(),
                                             response.replyNanos()))

@@ -11,6 +11,7 @@ import dev.tessaline.core.repair.pacing.StreamingRate;
 import dev.tessaline.core.repair.pacing.Throttle;
 import dev.tessaline.core.repair.persistence.RestoreMarker;
 import dev.tessaline.core.repair.protocol.PeerRpc;
+import dev.tessaline.core.repair.protocol.PurgeBounds;
 import dev.tessaline.core.repair.pull.PullContext;
 import dev.tessaline.core.repair.purge.HiddenRecordEraser;
 import dev.tessaline.core.repair.purge.PromiseCloser;
@@ -129,6 +130,12 @@ public final class RepairService {
 
     public RangeTransfer getRangeTransfer() {
         return transfers;
+    }
+
+    /** Returns the ranges whose records have outlasted their metadata, and are neither erased nor recovered yet. */
+    public RangeSet findRangesWithUnknownBounds() {
+        RangeSet ranges = copy.getBounds().getSnapshot().findRanges(PurgeBounds::isUnknown);
+        return ranges.subtract(copy.findOwnedRanges(ranges));
     }
 
     /** Returns the tokens that running transfers have merged, of ranges that they have not finished. */

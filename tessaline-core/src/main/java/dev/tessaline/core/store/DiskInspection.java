@@ -10,4 +10,8 @@ import dev.tessaline.core.ring.RangeSet;
  *     durable, so that the next opening may report INTACT and PROVED
  */
 public record DiskInspection(
-        DiskCondition condition, DiskFreshness freshness, RangeSet salvagedRanges, Runnable acknowledge) {}
+        DiskCondition condition,
+        DiskFreshness freshness,
+        RangeSet salvagedRanges,
+        ClusterLabel label,
+        Runnable acknowledge) {}

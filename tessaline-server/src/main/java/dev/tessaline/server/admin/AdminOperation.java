@@ -25,12 +25,10 @@ public enum AdminOperation {
     BACKUP(1),
     /** Takes a node name. */
     CONFIRM_DISK(1),
-    /** Returns the unavailable ranges as a {@link RangeListDocument}. */
-    PLAN_RECOVER(0),
-    /** Takes the text of a {@link RangeListDocument}, and accepts data loss in those of its ranges that are unavailable. */
-    RECOVER_RANGES(1),
-    /** Accepts data loss in every unavailable range. The commands of earlier releases send it. */
-    RECOVER(0);
+    /** Returns a recovery plan as an {@link EncodedDocument}. */
+    PLAN_RECOVERY(0),
+    /** Takes the text of an {@link EncodedDocument} with a recovery request. */
+    START_RECOVERY(1);
 
     public static final String COMMAND_NAME = "TESSALINE";
 

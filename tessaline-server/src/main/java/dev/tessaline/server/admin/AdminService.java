@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tessaline.core.node.admin.NodeAdmin;
 import dev.tessaline.core.node.context.AdminException;
+import dev.tessaline.core.ownership.message.RecoveryRequest;
 import dev.tessaline.core.ring.Member;
-import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
@@ -113,13 +113,11 @@ public final class AdminService implements AdminHandler {
             }
             case CONFIRM_DISK ->
                 result -> admin.confirmDisk(text, Callback.of(result::complete, result::completeExceptionally));
-            case PLAN_RECOVER ->
-                result -> admin.getStatus(status -> result.complete(RangeListDocument.of(status.unavailableRanges())));
-            case RECOVER, RECOVER_RANGES -> {
-                RangeSet acceptedRanges =
-                        operation == AdminOperation.RECOVER ? RangeSet.ALL : new RangeListDocument(text).decodeRanges();
-                yield result -> admin.recoverUnavailableRanges(
-                        acceptedRanges,
+            case PLAN_RECOVERY -> result -> admin.planRecovery(plan -> result.complete(EncodedDocument.of(plan)));
+            case START_RECOVERY -> {
+                RecoveryRequest request = new EncodedDocument(text).decodeValue(RecoveryRequest::decode);
+                yield result -> admin.startRecovery(
+                        request,
                         ranges -> result.complete(
                                 Map.of("range_count", ranges.getRanges().size())));
             }

@@ -1,14 +1,17 @@
 package dev.tessaline.server.cli;
 
 import dev.tessaline.core.health.OperatorText;
+import dev.tessaline.core.node.status.RecoveryPlan;
+import dev.tessaline.core.node.status.RecoveryPlan.MemberCopies;
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.server.admin.AdminOperation;
+import dev.tessaline.server.admin.EncodedDocument;
 import dev.tessaline.server.admin.Json;
-import dev.tessaline.server.admin.RangeListDocument;
 import dev.tessaline.server.admin.StatusDocument;
 import dev.tessaline.server.client.ClientException;
 import dev.tessaline.server.client.NodeClient;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,6 +23,11 @@ final class RecoverCommand extends ClientCommand {
             description = "Confirm that acknowledged writes and deletes in these ranges may be lost.")
     private boolean dataLossAccepted;
 
+    @Option(
+            names = "--accept-unidentified-copies",
+            description = "Confirm that the copies whose volumes name no cluster are of this cluster.")
+    private boolean unidentifiedCopiesAccepted;
+
     @Option(names = "--dry-run", description = "Show how much is unavailable, and change nothing.")
     private boolean dryRun;
 
@@ -29,70 +37,80 @@ final class RecoverCommand extends ClientCommand {
     @Override
     void runCommand(NodeClient client) throws InterruptedException {
         AdminClient admin = new AdminClient(client);
-        RecoveryScope scope = createScope(admin);
         StatusDocument status = admin.fetchStatus();
-        checkEveryNodeAnswers(status);
-        if (status.unavailableRanges() == 0) {
+        if (!status.initialized()) {
+            throw new CliException("%s has not joined a cluster yet".formatted(status.name()));
+        }
+        RecoveryPlan plan = fetchPlan(admin);
+        checkEveryNodeAnswers(status, plan);
+        RangeSet ranges = plan.unavailableRanges();
+        if (ranges.isEmpty()) {
             System.out.println("No range is unavailable, so there is nothing to recover.");
             return;
         }
         System.out.printf(
                 "%d ranges with %s of all keys are unavailable.%n",
-                status.unavailableRanges(), TextTable.formatPercentage(status.unavailableFraction()));
+                ranges.getRanges().size(), TextTable.formatPercentage(ranges.getRingFraction()));
         if (dryRun) {
+            describeUnidentifiedCopies(plan).ifPresent(System.out::println);
             return;
         }
         if (!dataLossAccepted) {
             throw new CliException(
                     "recovery may lose acknowledged writes in these ranges; add --accept-data-loss to proceed");
         }
-        if (scope == null) {
-            // This request names no ranges, so a repetition could accept a later loss.
-            admin.executeOperation(AdminOperation.RECOVER);
-        } else {
-            scope.dropAvailableRanges();
-            scope.requestRecovery();
-        }
-        RecoveryMonitor monitor =
-                new RecoveryMonitor(scope == null ? () -> {} : scope::requestRecovery, status, waiter.getElapsedTime());
+        checkCopiesAreIdentified(plan);
+        RecoveryScope scope = new RecoveryScope(request -> admin.executeOperation(
+                AdminOperation.START_RECOVERY, EncodedDocument.of(request).base64()));
+        scope.applyPlan(plan);
+        scope.requestRecovery();
+        RecoveryMonitor monitor = new RecoveryMonitor(scope, waiter.getElapsedTime());
         waiter.waitUntilDone(() -> {
-            if (scope != null) {
-                scope.dropAvailableRanges();
-            }
-            return monitor.describeRemainingWork(admin.fetchStatus(), waiter.getElapsedTime());
+            StatusDocument latestStatus = admin.fetchStatus();
+            RecoveryPlan latestPlan = fetchPlan(admin);
+            checkCopiesAreIdentified(latestPlan);
+            return monitor.describeRemainingWork(latestStatus, latestPlan, waiter.getElapsedTime());
         });
         System.out.println("Every range is available again.");
     }
 
-    /** Returns null if the node runs an earlier release. */
-    private static @Nullable RecoveryScope createScope(AdminClient admin) {
+    private static RecoveryPlan fetchPlan(AdminClient admin) {
         try {
-            return new RecoveryScope(
-                    () -> Json.decodeDocument(
-                                    admin.executeOperation(AdminOperation.PLAN_RECOVER), RangeListDocument.class)
-                            .decodeRanges(),
-                    ranges -> admin.executeOperation(
-                            AdminOperation.RECOVER_RANGES,
-                            RangeListDocument.of(ranges).ranges()));
+            return Json.decodeDocument(admin.executeOperation(AdminOperation.PLAN_RECOVERY), EncodedDocument.class)
+                    .decodeValue(RecoveryPlan::decode);
         } catch (ClientException failure) {
-            if (!String.valueOf(failure.getMessage()).contains("unknown subcommand")) {
-                throw failure;
+            if (String.valueOf(failure.getMessage()).contains("unknown subcommand")) {
+                throw new CliException("that node runs an earlier release; pass an upgraded node as --host");
             }
-            return null;
+            throw failure;
         }
     }
 
     /** A node that does not answer may hold the newest copy, so the operator must first decide that it is lost. */
-    private static void checkEveryNodeAnswers(StatusDocument status) {
-        if (!status.initialized()) {
-            throw new CliException("%s has not joined a cluster yet".formatted(status.name()));
-        }
-        List<String> unreachableNames = RecoveryMonitor.listSilentNames(status);
+    private static void checkEveryNodeAnswers(StatusDocument status, RecoveryPlan plan) {
+        List<String> unreachableNames = RecoveryMonitor.listSilentNames(status, plan);
         if (!unreachableNames.isEmpty()) {
             throw new CliException(
                     ("no answer from %s; restart each such node first. If its disk is lost, start it with an empty data directory and"
                                     + " the same --name, or `tessaline remove` it. --replace waits until the ranges are available")
                             .formatted(OperatorText.formatNames(unreachableNames)));
         }
+    }
+
+    private void checkCopiesAreIdentified(RecoveryPlan plan) {
+        Optional<String> problem = describeUnidentifiedCopies(plan);
+        if (problem.isPresent()) {
+            throw new CliException(problem.get());
+        }
+    }
+
+    private Optional<String> describeUnidentifiedCopies(RecoveryPlan plan) {
+        List<String> names = RecoveryScope.listNames(plan, MemberCopies::isUnidentified);
+        return unidentifiedCopiesAccepted || names.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                        ("the records of %s name no cluster, because they predate feature level 5; if they are of this cluster, add"
+                                        + " --accept-unidentified-copies, and otherwise restart those nodes with an empty records/")
+                                .formatted(OperatorText.formatNames(names)));
     }
 }

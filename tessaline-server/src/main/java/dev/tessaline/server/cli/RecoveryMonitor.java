@@ -2,23 +2,20 @@ package dev.tessaline.server.cli;
 
 import dev.tessaline.core.health.OperatorText;
 import dev.tessaline.core.health.ProblemKind;
+import dev.tessaline.core.node.status.RecoveryPlan;
 import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.server.admin.StatusDocument;
 import dev.tessaline.server.admin.StatusDocument.NodeRow;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Follows a recovery. Nodes forget the request when they restart, so it is repeated while ranges are unavailable and none recovers.
- * A request accepts every loss before it, so none follows a restart in which a node may have lost its copy.
+ * Follows a recovery. Nodes drop the request when they or their sources restart, so it is repeated while ranges are unavailable and none recovers.
+ * A request accepts every loss before it, so none follows a restart without a proof.
  */
 final class RecoveryMonitor {
     private static final Duration REPEAT_INTERVAL = Duration.ofSeconds(2);
@@ -26,40 +23,42 @@ final class RecoveryMonitor {
     private static final Set<String> EXPLAINING_KINDS =
             Set.of(ProblemKind.DISK_REFUSES_WRITES.name(), ProblemKind.RESTORE_UNFINISHED.name());
 
-    private final Runnable requestSender;
-    private final Map<String, NodeRow> lastAnswersByName = new HashMap<>();
-    private final Set<String> staleNames = new TreeSet<>();
+    private final RecoveryScope scope;
     private Duration lastRequestTime;
     private Duration lastWorkTime;
 
-    /**
-     * @param initialStatus a status that precedes the first request
-     * @param requestTime when that request was sent, on the clock of {@link #describeRemainingWork}
-     */
-    RecoveryMonitor(Runnable requestSender, StatusDocument initialStatus, Duration requestTime) {
-        initialStatus.nodes().forEach(node -> lastAnswersByName.put(node.name(), node));
-        this.requestSender = requestSender;
+    /** @param requestTime when the first request was sent, on the clock of {@link #describeRemainingWork} */
+    RecoveryMonitor(RecoveryScope scope, Duration requestTime) {
+        this.scope = scope;
         this.lastRequestTime = requestTime;
         this.lastWorkTime = requestTime;
     }
 
-    /** Returns the members that did not answer. One of them may hold the newest copy. */
-    static List<String> listSilentNames(StatusDocument status) {
+    /** Returns the members of {@code status} that did not answer for it or for {@code plan}. One of them may hold the newest copy. */
+    static List<String> listSilentNames(StatusDocument status, RecoveryPlan plan) {
+        Set<String> answeringNames = Set.copyOf(RecoveryScope.listNames(plan, _ -> true));
         return status.nodes().stream()
-                .filter(node -> node.tokenMapDigest() == null)
+                .filter(node -> node.tokenMapDigest() == null || !answeringNames.contains(node.name()))
                 .map(NodeRow::name)
                 .toList();
     }
 
-    /** Returns empty once every range is available and rebuilt, and fails if nothing works towards that. */
-    Optional<String> describeRemainingWork(StatusDocument status, Duration time) {
-        recordRestarts(status);
+    /**
+     * Returns empty once every range is available and rebuilt, and fails if nothing works towards that.
+     *
+     * @param plan one that is later than {@code status}, so that it shows every restart before the end of the recovery
+     */
+    Optional<String> describeRemainingWork(StatusDocument status, RecoveryPlan plan, Duration time) {
+        scope.applyPlan(plan);
+        List<String> silentNames = listSilentNames(status, plan);
         Optional<String> unreadyNodes = StatusFormatter.describeUnreadyNodes(status, _ -> true);
         if (!status.initialized() || status.unavailableRanges() == 0) {
             lastWorkTime = time;
-            return unreadyNodes;
+            return unreadyNodes.or(() -> silentNames.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of("no answer from " + OperatorText.formatNames(silentNames)));
         }
-        boolean requestNeeded = listSilentNames(status).isEmpty()
+        boolean requestNeeded = silentNames.isEmpty()
                 && status.moves().stream().noneMatch(move -> move.kind().equals(MoveKind.RECOVERY.name()));
         if (!requestNeeded || status.moves().stream().anyMatch(move -> !move.blocked())) {
             lastWorkTime = time;
@@ -67,36 +66,19 @@ final class RecoveryMonitor {
             throw new CliException("%d ranges stay unavailable, and no node has a range to recover; %s"
                     .formatted(status.unavailableRanges(), describeCauses(status)));
         }
-        if (requestNeeded && staleNames.isEmpty() && time.minus(lastRequestTime).compareTo(REPEAT_INTERVAL) >= 0) {
+        if (requestNeeded
+                && !scope.hasUnprovedRestart()
+                && time.minus(lastRequestTime).compareTo(REPEAT_INTERVAL) >= 0) {
             lastRequestTime = time;
-            requestSender.run();
+            scope.requestRecovery();
         }
         return unreadyNodes.or(
                 () -> Optional.of("%d ranges are still unavailable".formatted(status.unavailableRanges())));
     }
 
-    private void recordRestarts(StatusDocument status) {
-        for (NodeRow node : status.nodes()) {
-            NodeRow previous = node.tokenMapDigest() == null ? null : lastAnswersByName.replace(node.name(), node);
-            if (previous != null && !hasKeptDirectory(previous, node)) {
-                staleNames.add(node.name());
-            }
-        }
-    }
-
-    /** Nothing is known of a process between the two answers, or of one of an earlier release. Gossip can report a generation late. */
-    private static boolean hasKeptDirectory(NodeRow previous, NodeRow current) {
-        long restartCount = current.generation() - previous.generation();
-        return Boolean.FALSE.equals(current.startedStale())
-                ? restartCount <= 1
-                : restartCount == 0 && Objects.equals(previous.startedStale(), current.startedStale());
-    }
-
     private String describeCauses(StatusDocument status) {
-        if (!staleNames.isEmpty()) {
-            return ("%s restarted after this command began, and may have lost records; check that each has its volume, and run"
-                            + " `recover` again, which accepts that loss")
-                    .formatted(OperatorText.formatNames(List.copyOf(staleNames)));
+        if (scope.hasUnprovedRestart()) {
+            return scope.describeRestarts();
         }
         return Stream.concat(
                         status.problems().stream()

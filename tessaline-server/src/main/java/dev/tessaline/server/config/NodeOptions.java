@@ -36,7 +36,8 @@ public final class NodeOptions {
     @Option(
             names = "--cluster-name",
             paramLabel = "NAME",
-            description = "Name of the cluster. A blank node joins only a cluster with the same name. Default: none.")
+            description =
+                    "Name of the cluster. A blank node joins only a cluster with the same name, and needs one unless --listen is a loopback address.")
     private @Nullable String clusterName;
 
     @Option(
@@ -99,7 +100,8 @@ public final class NodeOptions {
     // read, write and remove nodes. See journal/operator-interface.md.
     @Option(
             names = "--insecure",
-            description = "Allow a non-loopback --listen without a cluster secret and a client password.")
+            description =
+                    "Allow a non-loopback --listen without a cluster secret, a client password and a cluster name.")
     private boolean insecure;
 
     @Mixin
@@ -156,10 +158,7 @@ public final class NodeOptions {
 
     private Credentials loadCredentials(Map<String, String> environment) {
         Credentials loaded = credentialOptions.loadCredentials(environment);
-        if (!insecure
-                && (loaded.clusterSecrets().isEmpty()
-                        || loaded.passwords().client().isEmpty())
-                && !addressOptions.resolveListenAddress().isLoopbackAddress()) {
+        if ((loaded.clusterSecrets().isEmpty() || loaded.passwords().client().isEmpty()) && isOnSharedNetwork()) {
             throw new ConfigurationException("--listen "
                     + addressOptions.getLocalAddress().host() + " is not a loopback address, so it needs a cluster"
                     + " secret (--cluster-secret-file) and a client password (--password-file), or --insecure");
@@ -182,6 +181,11 @@ public final class NodeOptions {
 
     public String getRack() {
         return requireSetting("rack", rack);
+    }
+
+    /** Returns whether other machines can reach the node, on a network that {@code --insecure} does not declare isolated. */
+    public boolean isOnSharedNetwork() {
+        return !insecure && !addressOptions.resolveListenAddress().isLoopbackAddress();
     }
 
     public ClusterName getClusterName() {

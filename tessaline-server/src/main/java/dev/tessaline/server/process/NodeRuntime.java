@@ -230,6 +230,7 @@ final class NodeRuntime {
                 options.getName(),
                 options.getRack(),
                 options.getClusterName(),
+                options.isOnSharedNetwork(),
                 options.getAddressOptions().getAdvertisedAddress(),
                 network.createSeedSource(options.getAddressOptions().getSeeds()),
                 network::listKnownAddresses,

@@ -109,9 +109,15 @@ record Databases(
             RecordDatabase records = resources.add(RecordDatabase.openResized(directory, settings));
             checkComplete(directory, marker, metadata, records);
             directory.checkNotReplaced();
-            LogEpochHistory epochs = LogEpochHistory.startEpoch(directory, metadata, records, proof, false);
             RangeSet salvagedRanges =
                     marker.condition() == DiskCondition.CORRUPT ? OccupiedRanges.findRanges(records) : RangeSet.EMPTY;
+            LogEpochHistory epochs = LogEpochHistory.startEpoch(
+                    directory,
+                    metadata,
+                    records,
+                    proof,
+                    false,
+                    marker.condition() != DiskCondition.CORRUPT || !salvagedRanges.isEmpty());
             resources.release();
             return new Databases(metadata, records, epochs, marker.condition(), salvagedRanges);
         }
@@ -134,8 +140,9 @@ record Databases(
             MetadataDatabase metadata = resources.add(salvageMetadata(directory));
             RecordDatabase records = resources.add(RecordDatabase.openResized(directory, settings));
             directory.checkNotReplaced();
-            LogEpochHistory epochs = LogEpochHistory.startEpoch(directory, metadata, records, proof, true);
             RangeSet salvagedRanges = OccupiedRanges.findRanges(records);
+            LogEpochHistory epochs =
+                    LogEpochHistory.startEpoch(directory, metadata, records, proof, true, !salvagedRanges.isEmpty());
             resources.release();
             return new Databases(metadata, records, epochs, DiskCondition.CORRUPT, salvagedRanges);
         }

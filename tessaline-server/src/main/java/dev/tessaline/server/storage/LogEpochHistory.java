@@ -16,6 +16,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,13 +36,15 @@ record LogEpochHistory(
      * Durably starts an epoch at the position of {@code records}, and makes {@code proof} follow it.
      *
      * @param historyLost whether the records were discarded, which invalidates every earlier cursor
+     * @param keepsLabel false if the records are an empty volume, which any cluster may reuse
      */
     static LogEpochHistory startEpoch(
             DataDirectory directory,
             MetadataDatabase metadata,
             RecordDatabase records,
             DiskProof proof,
-            boolean historyLost)
+            boolean historyLost,
+            boolean keepsLabel)
             throws IOException {
         List<ChangeCursor> ends = new ArrayList<>();
         var lastEnd = new ChangeCursor(NO_EPOCH_ID, records.getPosition());
@@ -60,7 +63,8 @@ record LogEpochHistory(
         // Invariant: at a crash, the file names the metadata's epoch, whichever that is.
         List<Long> epochIds = new ArrayList<>(stored == null ? List.of() : stored.getEpochIds());
         epochIds.add(history.epochId);
-        new EpochFile(directoryId, records.getPosition(), epochIds).write(directory);
+        OptionalLong clusterId = keepsLabel ? EpochFile.read(directory).clusterId() : OptionalLong.empty();
+        new EpochFile(directoryId, records.getPosition(), epochIds, clusterId).write(directory);
         var batch = new MetadataBatch();
         batch.put(METADATA_KEY, history);
         proof.beginEpoch(lastEnd, metadata.getPosition(), history.epochId);
@@ -107,13 +111,6 @@ record LogEpochHistory(
         if (!file.epochIds().contains(stored.epochId)
                 || (file.epochIds().getLast() != stored.epochId && records.getPosition() > file.startPosition())) {
             throw createMismatchError(directory);
-        }
-    }
-
-    /** Writes the {@link EpochFile} of this running epoch again if it was deleted. */
-    void restoreMissingFile(DataDirectory directory) throws IOException {
-        if (directoryId != null && Files.notExists(EpochFile.getPath(directory))) {
-            new EpochFile(directoryId, 0, getEpochIds()).write(directory);
         }
     }
 

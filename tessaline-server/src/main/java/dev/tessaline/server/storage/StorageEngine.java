@@ -4,6 +4,7 @@ import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.runtime.Metrics;
+import dev.tessaline.core.store.ClusterLabel;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.DiskInspection;
 import dev.tessaline.core.store.MetadataStore;
@@ -52,6 +53,8 @@ public final class StorageEngine implements Closeable {
     private final DiskProof proof;
     private final DiskLease lease;
     private final Databases databases;
+    private final EpochFileKeeper epochFile;
+    private final ClusterLabel label;
     private final StorageSession.Backend backend;
     private final AtomicBoolean closed = new AtomicBoolean();
     private final ScheduledExecutorService maintenanceThread = StorageThreads.createScheduler("storage-maintenance");
@@ -74,6 +77,8 @@ public final class StorageEngine implements Closeable {
         this.lease = lease;
         this.databases = databases;
         unacknowledgedCondition = databases.condition();
+        epochFile = new EpochFileKeeper(directory);
+        label = new ClusterLabel(epochFile.getContents().clusterId(), this::writeClusterId);
         var health = new StorageHealth(directory, lease, onCorruption, cause -> {
             databases.abandon();
             onReplaced.accept(cause);
@@ -178,7 +183,11 @@ public final class StorageEngine implements Closeable {
 
     public DiskInspection getInspection() {
         return new DiskInspection(
-                databases.condition(), proof.getFreshness(), databases.salvagedRanges(), this::acknowledgeCondition);
+                databases.condition(),
+                proof.getFreshness(),
+                databases.salvagedRanges(),
+                label,
+                this::acknowledgeCondition);
     }
 
     /** Returns a number that rises with every durable change, and falls only if the directory loses data. */
@@ -240,6 +249,19 @@ public final class StorageEngine implements Closeable {
         }
     }
 
+    private void writeClusterId(long clusterId) {
+        try {
+            maintenanceThread.execute(() -> {
+                epochFile.setClusterId(clusterId);
+                if (backend.health().verifyDirectory()) {
+                    checkFiles();
+                }
+            });
+        } catch (RejectedExecutionException e) {
+            LOGGER.debug("The engine closed before the cluster id was written", e);
+        }
+    }
+
     private void checkDisk(StorageSettings settings) {
         ColdStore cold = databases.records().cold();
         long compactionBytes = cold.estimateCompactionBytes();
@@ -271,7 +293,7 @@ public final class StorageEngine implements Closeable {
             databases.checkFilesExist();
             // A revoked lease means that another process has opened the volume.
             if (!lease.isRevoked()) {
-                databases.epochs().restoreMissingFile(directory);
+                directory.getSpace().runWithReserve(epochFile::saveFile);
             }
         } catch (IOException e) {
             LOGGER.debug("The check of the files failed", backend.health().reportFailure(e));

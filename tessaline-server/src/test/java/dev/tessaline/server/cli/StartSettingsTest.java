@@ -149,6 +149,17 @@ class StartSettingsTest {
     }
 
     @Test
+    void onlyAPublicAddressWithoutInsecureIsOnASharedNetwork() {
+        assertThat(loadWithRequiredFlags("--listen=192.0.2.1", "--cluster-secret=s", "--password=p")
+                        .isOnSharedNetwork())
+                .isTrue();
+        assertThat(loadWithRequiredFlags("--listen=192.0.2.1", "--insecure").isOnSharedNetwork())
+                .isFalse();
+        assertThat(loadWithRequiredFlags("--listen=127.0.0.2").isOnSharedNetwork())
+                .isFalse();
+    }
+
+    @Test
     void publicAddressNeedsBothSecretsOrInsecure() throws IOException {
         Path disabledInFile = writeFile("insecure = false");
         for (String flag : List.of("--cluster-secret=s", "--password=p", "--config=" + disabledInFile)) {

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -152,6 +153,29 @@ class ForeignRecordsTest {
         assertIntact(data, FEW_RECORDS);
     }
 
+    @Test
+    void recordsKeepTheirClusterIdThroughOpeningsWithoutMetadata() throws IOException {
+        writeRecords(data, FEW_RECORDS);
+        writeClusterId(data, -42);
+        assertIntact(data, FEW_RECORDS);
+
+        Directories.deleteRecursively(data.resolve("metadata"));
+
+        assertThat(readClusterId(data)).hasValue(-42);
+        assertThat(readClusterId(data)).hasValue(-42);
+    }
+
+    @Test
+    void volumeWithoutRecordsLosesItsClusterIdWithItsMetadata() throws IOException {
+        writeRecords(data, List.of());
+        writeClusterId(data, 42);
+        assertThat(readClusterId(data)).hasValue(42);
+
+        Directories.deleteRecursively(data.resolve("metadata"));
+
+        assertThat(readClusterId(data)).isEmpty();
+    }
+
     /** An opening writes to the records first, and to the metadata next. */
     @Test
     void opensAfterCrashesBetweenTheWritesOfAnOpening() throws IOException {
@@ -190,6 +214,18 @@ class ForeignRecordsTest {
             store.engine.getInspection().acknowledge().run();
             store.writeAll(records);
             store.writeMetadata("node/id", 1);
+        }
+    }
+
+    private static void writeClusterId(Path path, long clusterId) throws IOException {
+        try (var store = new TestStore(path)) {
+            store.engine.getInspection().label().writer().accept(clusterId);
+        }
+    }
+
+    private static OptionalLong readClusterId(Path path) throws IOException {
+        try (var store = new TestStore(path)) {
+            return store.engine.getInspection().label().clusterId();
         }
     }
 

@@ -9,6 +9,7 @@ import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.VersionedValue;
 import java.util.Collections;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ public final class DiskImage {
     private final NavigableMap<Key, VersionedValue> records = new TreeMap<>();
     private final NavigableMap<String, byte[]> metadata = new TreeMap<>();
     private final ChangeLog changeLog;
+    private OptionalLong clusterId = OptionalLong.empty();
 
     DiskImage() {
         this(new ChangeLog());
@@ -34,6 +36,7 @@ public final class DiskImage {
         DiskImage copy = new DiskImage(changeLog.copy());
         copy.records.putAll(records);
         copy.metadata.putAll(metadata);
+        copy.clusterId = clusterId;
         return copy;
     }
 
@@ -48,6 +51,15 @@ public final class DiskImage {
 
     public NavigableMap<String, byte[]> getMetadata(String prefix) {
         return new TreeMap<>(metadata.subMap(prefix, prefix + Character.MAX_VALUE));
+    }
+
+    /** Returns the label of the records. */
+    public OptionalLong getClusterId() {
+        return clusterId;
+    }
+
+    public void setClusterId(OptionalLong newClusterId) {
+        clusterId = newClusterId;
     }
 
     public long getDurablePosition() {

@@ -2,6 +2,7 @@ package dev.tessaline.simulator.disk;
 
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.store.ChangeCursor;
+import dev.tessaline.core.store.ClusterLabel;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.DiskFreshness;
 import dev.tessaline.core.store.DiskInspection;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -84,7 +86,8 @@ public final class SimulatedDisk {
     }
 
     public DiskInspection inspect() {
-        return new DiskInspection(condition, freshness, salvagedRanges, () -> {
+        var label = new ClusterLabel(image.getClusterId(), clusterId -> image.setClusterId(OptionalLong.of(clusterId)));
+        return new DiskInspection(condition, freshness, salvagedRanges, label, () -> {
             condition = DiskCondition.INTACT;
             freshness = DiskFreshness.PROVED;
             salvagedRanges = RangeSet.EMPTY;

@@ -30,6 +30,7 @@ public final class SimulatedNode {
     private final SimulatedHost host;
     private String memberName;
     private ClusterName clusterName = ClusterName.NONE;
+    private boolean requiresClusterName;
     private @Nullable List<NodeAddress> seeds;
     private Function<NodeAddress, List<NodeAddress>> addressResolver = List::of;
     private String stopMessage = "";
@@ -66,6 +67,7 @@ public final class SimulatedNode {
                         memberName,
                         getRackName(),
                         clusterName,
+                        requiresClusterName,
                         host.getAddress(),
                         () -> initialSeeds,
                         addressResolver,
@@ -104,6 +106,11 @@ public final class SimulatedNode {
 
     public void setClusterName(String name) {
         clusterName = new ClusterName(name);
+    }
+
+    /** Makes the later processes of this node listen beyond loopback, without {@code --insecure}. */
+    public void requireClusterName() {
+        requiresClusterName = true;
     }
 
     /** Sets {@code --seeds} for the later processes of this node, in place of the oldest nodes. */

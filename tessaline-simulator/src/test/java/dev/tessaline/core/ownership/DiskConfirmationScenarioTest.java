@@ -8,6 +8,7 @@ import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.node.status.ConfirmationOutcome;
 import dev.tessaline.core.node.status.ProblemFinder;
+import dev.tessaline.core.ownership.message.RecoveryRequest;
 import dev.tessaline.core.ownership.settings.DiskTrust;
 import dev.tessaline.core.ownership.settings.OwnershipSettings;
 import dev.tessaline.core.ring.RangeSet;
@@ -18,6 +19,7 @@ import dev.tessaline.simulator.disk.SimulatedDisk;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -124,7 +126,9 @@ class DiskConfirmationScenarioTest {
 
         scenario.cluster.<RangeSet>runCommand(
                 "recover",
-                callback -> scenario.ownerC.getAdmin().recoverUnavailableRanges(acceptedRanges, callback::onSuccess));
+                callback -> scenario.ownerC
+                        .getAdmin()
+                        .startRecovery(new RecoveryRequest(acceptedRanges, List.of()), callback::onSuccess));
         scenario.cluster.runFor(LONG_WAIT.multipliedBy(2));
 
         assertThat(scenario.cluster.getStatus("c1").unavailableRanges())

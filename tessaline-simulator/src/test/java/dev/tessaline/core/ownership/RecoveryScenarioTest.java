@@ -5,8 +5,16 @@ import static dev.tessaline.core.ownership.OwnershipScenario.matchTransferReques
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.node.context.AdminException;
+import dev.tessaline.core.node.context.NodeMessages;
+import dev.tessaline.core.node.status.RecoveryPlan;
+import dev.tessaline.core.node.status.RecoveryPlan.MemberCopies;
 import dev.tessaline.core.ownership.status.OwnershipEvent;
 import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.disk.SimulatedDisk;
@@ -15,15 +23,17 @@ import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults that follow the request of {@code recover}, whose losses the operator has not accepted. c1 has the only copy. */
 class RecoveryScenarioTest {
+    private static final Key FOREIGN_KEY = Key.of("foreign");
+
     private final OwnershipScenario scenario = new OwnershipScenario(3);
     private final SimulatedCluster cluster = scenario.cluster;
     private final SimulatedNode source = scenario.ownerC;
@@ -82,9 +92,6 @@ class RecoveryScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "no recovering node has seen the copy, so its loss looks like one before the request",
-            withExceptions = AssertionError.class)
     void recoveryStopsIfItsSourceLosesItsRecordsBeforeItAnswers() {
         NetworkRule rangeMessages = scenario.network.drop(OwnershipScenario.matchRangeMessages(source));
         requestRecovery();
@@ -98,9 +105,6 @@ class RecoveryScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "no peer tells the source that its directory is old, so it still reports a copy",
-            withExceptions = AssertionError.class)
     void recoveryStopsIfItsSourceRestartsOnAnOldDirectoryWhileItReachesNoPeer() {
         source.restart();
         cluster.runFor(LONG_WAIT);
@@ -138,17 +142,88 @@ class RecoveryScenarioTest {
         assertThat(cluster.getStatus("c1").underReplicatedRanges()).isEqualTo(RangeSet.EMPTY);
     }
 
-    @Test
-    void recoveryContinuesIfItsSourceRebootsWithItsRecords() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatedRequestKeepsEveryKeyOfASourceThatHasRestartedWithItsRecords(boolean hasProof) {
         NetworkRule transfers = dropTransfers();
+        MemberCopies earlier = findSource(fetchPlan());
         requestRecovery();
         cluster.runFor(LONG_WAIT);
 
-        source.restartWithDisk(SimulatedDisk::discardProof);
+        source.restartWithDisk(hasProof ? _ -> {} : SimulatedDisk::discardProof);
         transfers.remove();
+        cluster.runFor(LONG_WAIT);
+        assertThat(findSource(fetchPlan()).hasWritesOf(earlier)).isEqualTo(hasProof);
+        requestRecovery();
         cluster.awaitSettled();
 
         scenario.assertReadable(source, valueIds);
+    }
+
+    @Test
+    void requestDoesNotAcceptALossThatFollowedItsPlan() {
+        RecoveryPlan plan = fetchPlan();
+        cluster.acceptDataLoss();
+        source.restartWithDisk(SimulatedDisk::wipe);
+        cluster.runFor(LONG_WAIT);
+
+        cluster.<RangeSet>runCommand(
+                "recover",
+                callback -> scenario.ownerA
+                        .getAdmin()
+                        .startRecovery(plan.createRequest(RangeSet.ALL), callback::onSuccess));
+        cluster.runFor(LONG_WAIT);
+
+        assertThat(cluster.getNodes().getActiveNodes()).noneMatch(OwnershipScenario::isVoting);
+    }
+
+    @Test
+    void nodeWithTheRecordsOfAnotherClusterDoesNotStartAndKeepsThem() {
+        SimulatedNode node = scenario.ownerA;
+        node.restartWithDisk(disk -> attachForeignRecords(disk, OptionalLong.of(42)));
+        cluster.runFor(LONG_WAIT);
+        assertThat(node.getStopMessage()).contains("belongs to another cluster");
+        assertThat(node.getStoredValue(FOREIGN_KEY)).isNotNull();
+
+        node.restartWithDisk(SimulatedDisk::wipe);
+        cluster.runFor(LONG_WAIT);
+        requestRecovery();
+        cluster.awaitSettled();
+
+        assertThat(cluster.getNodes().getActiveNodes()).allMatch(member -> member.getStoredValue(FOREIGN_KEY) == null);
+    }
+
+    @Test
+    void planNamesRecordsWithoutAClusterIdAlsoAfterARestart() {
+        scenario.ownerA.restartWithDisk(disk -> attachForeignRecords(disk, OptionalLong.empty()));
+        scenario.ownerB.restartWithDisk(SimulatedDisk::corruptMetadata);
+        cluster.runFor(LONG_WAIT);
+        scenario.ownerA.restart();
+        cluster.runFor(LONG_WAIT);
+
+        assertThat(fetchPlan().members())
+                .filteredOn(MemberCopies::isUnidentified)
+                .extracting(MemberCopies::name)
+                .containsExactly("a1");
+    }
+
+    @Test
+    void recordsGetTheClusterIdOnceTheyAreRecovered() {
+        source.restartWithDisk(disk -> {
+            disk.corruptMetadata();
+            disk.getImage().setClusterId(OptionalLong.empty());
+        });
+        cluster.runFor(LONG_WAIT);
+        assertThat(source.getDisk().getImage().getClusterId()).isEmpty();
+
+        requestRecovery();
+        cluster.awaitSettled();
+        cluster.runFor(Duration.ofSeconds(2));
+
+        scenario.assertReadable(source, valueIds);
+        assertThat(source.getDisk().getImage().getClusterId())
+                .isPresent()
+                .isEqualTo(scenario.ownerA.getDisk().getImage().getClusterId());
     }
 
     /** b1 has copied nothing when a1 finishes, and a1 loses its disk after it has served. */
@@ -168,14 +243,13 @@ class RecoveryScenarioTest {
 
     /** b1 receives the request just before a1 finishes, so it begins an ordinary takeover. */
     @Test
-    void requestEndsOnceTheRangeServesAgain() {
+    void requestEndsOnceTheRangeServesAgain() throws AdminException {
         NetworkRule transfers = dropTransfers(scenario.ownerB);
-        requestRecovery();
-        cluster.runFor(Duration.ofSeconds(2));
-        scenario.ownerB.restart();
-        cluster.runUntil("b1 has started", scenario.ownerB::isMember);
-        cluster.runFor(Duration.ofSeconds(1));
-        requestRecovery();
+        NetworkRule request = scenario.network.hold(packet -> packet.requestType() == NodeMessages.RECOVER.type()
+                && packet.destination().equals(scenario.ownerB.getHost()));
+        scenario.ownerA.getAdmin().recoverUnavailableRanges(_ -> {});
+        cluster.runFor(Duration.ofSeconds(3));
+        request.release();
         scenario.awaitVoting(scenario.ownerA);
         cluster.runUntil("b1 begins a takeover", () -> scenario.countEvents(OwnershipEvent.TAKEOVER_STARTED) > 0);
         long recoveryCount = scenario.countEvents(OwnershipEvent.RECOVERY_STARTED);
@@ -193,6 +267,23 @@ class RecoveryScenarioTest {
         requestRecovery();
         cluster.awaitSettled();
         scenario.assertReadable(source, valueIds);
+    }
+
+    private static void attachForeignRecords(SimulatedDisk disk, OptionalLong clusterId) {
+        disk.mergeRecord(new KeyedValue(FOREIGN_KEY, new VersionedValue(new Version(1, 1), new byte[1], 0)));
+        disk.corruptMetadata();
+        disk.getImage().setClusterId(clusterId);
+    }
+
+    private RecoveryPlan fetchPlan() {
+        return cluster.runCommand("plan", callback -> scenario.ownerA.getAdmin().planRecovery(callback::onSuccess));
+    }
+
+    private MemberCopies findSource(RecoveryPlan plan) {
+        return plan.members().stream()
+                .filter(member -> member.isSource() && member.name().equals(source.getName()))
+                .findFirst()
+                .orElseThrow();
     }
 
     private NetworkRule dropTransfers() {

@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes a1, b1 and c1 are the intended cluster; a2, b2 and c2 are another one. */
@@ -66,29 +68,39 @@ class ClusterChoiceTest {
         assertThat(joiner.isMember()).isFalse();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "two seeds of another cluster look like two right seeds beside an outdated one",
-            withExceptions = AssertionError.class)
-    void twoSeedsOfAnotherClusterAreNotTrusted() {
-        createClusters("", "");
+    @ParameterizedTest
+    @CsvSource({"'', ''", "fleet, ''", "fleet, staging"})
+    void twoSeedsOfAnotherClusterAreNotTrusted(String intendedName, String otherName) {
+        createClusters(intendedName, otherName);
         cluster.partition("a1", "b1", "c1");
-        SimulatedNode joiner = startJoiner("", "b2", "c2", "a1");
+        SimulatedNode joiner = startJoinerOnSharedNetwork(intendedName, "b2", "c2", "a1");
         cluster.runFor(Duration.ofSeconds(6));
 
         assertThat(joiner.isMember()).isFalse();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a single seed of another cluster looks like a single right seed",
-            withExceptions = AssertionError.class)
-    void singleSeedOfAnotherClusterIsNotTrusted() {
-        createClusters("", "");
-        SimulatedNode joiner = startJoiner("", "c2");
-        cluster.runFor(Duration.ofSeconds(6));
+    @ParameterizedTest
+    @CsvSource({"'', '', needs --cluster-name", "fleet, '', name not set", "fleet, staging, name 'staging'"})
+    void singleSeedOfAnotherClusterIsNotTrusted(String intendedName, String otherName, String expectedMessage) {
+        createClusters(intendedName, otherName);
+        SimulatedNode joiner = startJoinerOnSharedNetwork(intendedName, "c2");
 
-        assertThat(joiner.isMember()).isFalse();
+        assertRejected(joiner, expectedMessage);
+        assertThat(joiner.getId()).isEqualTo(NodeId.NONE);
+    }
+
+    @Test
+    void membersOnASharedNetworkRestartWithoutANameAndAdmitANodeOnceTheyHaveOne() {
+        createCluster("", "a1", "b1", "c1");
+        List<SimulatedNode> members = cluster.getNodes().getActiveNodes();
+        members.forEach(SimulatedNode::requireClusterName);
+        members.forEach(SimulatedNode::restart);
+        cluster.runFor(Duration.ofSeconds(6));
+        assertThat(members).allMatch(SimulatedNode::isReady);
+
+        members.forEach(member -> restartWithName(member.getName(), "fleet"));
+
+        assertJoinsIntendedCluster(startJoinerOnSharedNetwork("fleet", "a1"), Duration.ofSeconds(6));
     }
 
     @Test
@@ -342,6 +354,13 @@ class ClusterChoiceTest {
         cluster.getNodes()
                 .addNode("a3")
                 .setSeeds(Stream.of(seedNames).map(cluster::getNode).toList());
+        return restartWithName("a3", clusterName);
+    }
+
+    private SimulatedNode startJoinerOnSharedNetwork(String clusterName, String... seedNames) {
+        SimulatedNode joiner = cluster.getNodes().addNode("a3");
+        joiner.requireClusterName();
+        joiner.setSeeds(Stream.of(seedNames).map(cluster::getNode).toList());
         return restartWithName("a3", clusterName);
     }
 

@@ -1,10 +1,8 @@
 package dev.tessaline.core.node.admin;
 
 import dev.tessaline.core.liveness.MembershipService;
-import dev.tessaline.core.messaging.Sender;
 import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.node.context.ControlContext;
-import dev.tessaline.core.node.context.NodeMessages;
 import dev.tessaline.core.node.context.NodeServices;
 import dev.tessaline.core.node.discovery.ClusterCreation;
 import dev.tessaline.core.node.lifecycle.NameConflictResolver;
@@ -12,15 +10,16 @@ import dev.tessaline.core.node.lifecycle.NodeLifecycle;
 import dev.tessaline.core.node.lifecycle.RemovalProbe;
 import dev.tessaline.core.node.status.Availability;
 import dev.tessaline.core.node.status.ClusterStatus;
-import dev.tessaline.core.node.status.ClusterStatus.MemberStatus;
 import dev.tessaline.core.node.status.ConfirmationOutcome;
 import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.node.status.KeyLocation;
 import dev.tessaline.core.node.status.KeyLocation.ReplicaLocation;
 import dev.tessaline.core.node.status.PlannedMove;
 import dev.tessaline.core.node.status.RebalanceEstimate;
+import dev.tessaline.core.node.status.RecoveryPlan;
 import dev.tessaline.core.node.status.StopCheck;
 import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.ownership.message.RecoveryRequest;
 import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
@@ -32,8 +31,6 @@ import dev.tessaline.core.ring.TokenSets;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.Key;
-import dev.tessaline.core.wire.Empty;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -46,8 +43,6 @@ import java.util.stream.IntStream;
  * move complete once the request is durable, and may be repeated; {@link #getStatus} shows their progress.
  */
 public final class NodeAdmin {
-    private static final Duration RECOVER_TIMEOUT = Duration.ofSeconds(5);
-
     private final ControlContext context;
     private final NodeLifecycle lifecycle;
     private final NodeServices services;
@@ -56,12 +51,10 @@ public final class NodeAdmin {
     private final DiskConfirmation diskConfirmation;
     private final StatusCollector statusCollector;
     private final Rebalancer rebalancer;
+    private final RecoveryAdmin recovery;
 
     /** The members whose removal is accepted but not yet published. */
     private final List<NodeId> removingIds = new ArrayList<>();
-
-    /** The ranges of each request for a recovery whose replies this node still awaits. */
-    private final List<RangeSet> requestedRecoveries = new ArrayList<>();
 
     public NodeAdmin(ControlContext context, NodeLifecycle lifecycle, NodeServices services) {
         this.context = context;
@@ -72,12 +65,7 @@ public final class NodeAdmin {
         this.rebalancer = new Rebalancer(context);
         this.creation = new ClusterCreation(context, lifecycle.getDiscovery());
         this.statusCollector = new StatusCollector(context, services, lifecycle.getClusterName(), lifecycle::isStarted);
-        context.rpc().register(NodeMessages.RECOVER, this::handleRecoverRequest);
-        context.rpc()
-                .register(
-                        NodeMessages.GET_RECOVERY_REQUEST,
-                        (_, _, reply) ->
-                                reply.accept(requestedRecoveries.stream().reduce(RangeSet.EMPTY, RangeSet::union)));
+        this.recovery = new RecoveryAdmin(context, lifecycle, services);
     }
 
     /** Creates a cluster of {@code expectedCount} blank nodes. The caller repeats the call until the phase is final. */
@@ -240,43 +228,23 @@ public final class NodeAdmin {
         diskConfirmation.confirmDisk(matches.contains(local) ? local : matches.getFirst(), callback);
     }
 
-    /** Has each UP member rebuild the unavailable ranges that it is the target of from whatever copies remain. */
-    public void recoverUnavailableRanges(Consumer<RangeSet> onStarted) throws AdminException {
-        recoverUnavailableRanges(RangeSet.ALL, onStarted);
-    }
-
-    /** Like {@link #recoverUnavailableRanges(Consumer)}, but only within {@code acceptedRanges}. */
-    public void recoverUnavailableRanges(RangeSet acceptedRanges, Consumer<RangeSet> onStarted) throws AdminException {
+    /** Reports the unavailable ranges, and which members hold copies of them. */
+    public void planRecovery(Consumer<RecoveryPlan> callback) throws AdminException {
         checkStarted();
-        getStatus(status -> {
-            RangeSet ranges = status.unavailableRanges().intersect(acceptedRanges);
-            List<Member> upMembers = status.nodes().stream()
-                    .filter(MemberStatus::up)
-                    .map(MemberStatus::member)
-                    .toList();
-            requestedRecoveries.add(ranges);
-            context.createPoll(NodeMessages.RECOVER, RECOVER_TIMEOUT).collectReplies(upMembers, ranges, replies -> {
-                requestedRecoveries.remove(ranges);
-                onStarted.accept(replies.values().stream().reduce(RangeSet.EMPTY, RangeSet::union));
-            });
-        });
+        getStatus(status -> recovery.createPlan(status, callback));
     }
 
-    /** A delayed request would accept a later loss that the operator has not seen, so its sender must confirm it. */
-    private void handleRecoverRequest(Sender sender, RangeSet ranges, Consumer<RangeSet> reply) {
-        Member requester = membership.getMember(sender.getNodeId());
-        if (!lifecycle.isStarted() || requester == null) {
-            reply.accept(RangeSet.EMPTY);
-        } else {
-            context.rpc()
-                    .call(
-                            NodeMessages.GET_RECOVERY_REQUEST,
-                            requester.address(),
-                            Empty.INSTANCE,
-                            RECOVER_TIMEOUT,
-                            (_, requestedRanges) -> reply.accept(
-                                    services.getOwnership().recoverRanges(ranges.intersect(requestedRanges))));
-        }
+    /** Has each UP member rebuild the unavailable ranges of {@code request} that it is the target of from whatever copies remain. */
+    public void startRecovery(RecoveryRequest request, Consumer<RangeSet> onStarted) throws AdminException {
+        checkStarted();
+        getStatus(status -> recovery.sendRequest(status, request, onStarted));
+    }
+
+    /** Starts the recovery of a new plan, and so accepts every loss and every copy that it shows. */
+    public void recoverUnavailableRanges(Consumer<RangeSet> onStarted) throws AdminException {
+        checkStarted();
+        getStatus(status -> recovery.createPlan(
+                status, plan -> recovery.sendRequest(status, plan.createRequest(RangeSet.ALL), onStarted)));
     }
 
     /** A node without data, such as a cancelled replacement, must not take the sets of the member that has the data. */

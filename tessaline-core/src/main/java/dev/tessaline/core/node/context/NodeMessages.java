@@ -9,6 +9,7 @@ import dev.tessaline.core.node.identity.ClusterName;
 import dev.tessaline.core.node.identity.ClusterRoster;
 import dev.tessaline.core.node.identity.CreationAttempt;
 import dev.tessaline.core.node.identity.Progress;
+import dev.tessaline.core.ownership.message.RecoveryRequest;
 import dev.tessaline.core.ownership.status.OwnershipStatus;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
@@ -49,8 +50,8 @@ public final class NodeMessages {
             new RpcMethod<>(6, Lane.CONTROL, Empty::decode, OwnershipStatus::decode);
 
     /** Starts a recovery of ranges; the reply is the part that the receiver rebuilds. */
-    public static final RpcMethod<RangeSet, RangeSet> RECOVER =
-            new RpcMethod<>(7, Lane.CONTROL, RangeSet::decode, RangeSet::decode);
+    public static final RpcMethod<RecoveryRequest, RangeSet> RECOVER =
+            new RpcMethod<>(7, Lane.CONTROL, RecoveryRequest::decode, RangeSet::decode);
 
     /** Asks the sender of {@link #RECOVER} for the ranges that it is requesting now. */
     public static final RpcMethod<Empty, RangeSet> GET_RECOVERY_REQUEST =

@@ -7,6 +7,7 @@ import dev.tessaline.core.health.Measure;
 import dev.tessaline.core.health.PeerStatusExchange;
 import dev.tessaline.core.health.ReplicaProbe;
 import dev.tessaline.core.liveness.MembershipService;
+import dev.tessaline.core.node.identity.RecordOrigin;
 import dev.tessaline.core.ownership.OwnershipService;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ownership.persistence.StartMode;
@@ -37,6 +38,7 @@ public final class NodeServices {
     private final RequestHealth requestHealth = new RequestHealth();
     private final Supplier<List<NodeAddress>> seedSource;
     private final RangeSet salvagedRanges;
+    private final RecordOrigin recordOrigin;
     private final LocalHealth health;
     private final MembershipService membership;
     private final ClusterTimeService clusterTime;
@@ -74,6 +76,8 @@ public final class NodeServices {
                 publishedRanges,
                 new RepairService.Storage(control.store(), context.metadata(), barrier, disk),
                 requestHealth);
+        recordOrigin =
+                new RecordOrigin(environment.loop(), context.localProcess(), disk, repair::findRangesWithUnknownBounds);
         ownership = new OwnershipService(
                 settings.ownership(),
                 environment,
@@ -168,6 +172,11 @@ public final class NodeServices {
                 clusterTime.getBootClockCheck(),
                 () -> repair.persistBounds(onDurable));
         readiness.start(local);
+        recordOrigin.startLabelling();
+    }
+
+    public RecordOrigin getRecordOrigin() {
+        return recordOrigin;
     }
 
     public RepairService getRepair() {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The configuration of one node.
  *
+ * @param requiresClusterName whether a blank node needs {@code clusterName}, because it can reach other clusters
  * @param address the client address that the node advertises
  * @param seedSource the first contacts of a blank node, which change with the DNS records of their names
  * @param addressResolver gives the IP addresses that are known so far for an address, without blocking
@@ -21,6 +22,7 @@ public record NodeSettings(
         String name,
         String rackName,
         ClusterName clusterName,
+        boolean requiresClusterName,
         NodeAddress address,
         Supplier<List<NodeAddress>> seedSource,
         Function<NodeAddress, List<NodeAddress>> addressResolver,

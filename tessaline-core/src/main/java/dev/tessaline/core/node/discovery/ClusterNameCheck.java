@@ -49,11 +49,21 @@ public final class ClusterNameCheck {
         });
     }
 
-    /** Runs {@code onAccepted} unless the directory, or one of the stored {@code members}, has another name. */
+    /** Runs {@code onAccepted} unless a required name is missing, or the directory or one of the stored {@code members} has another. */
     public void checkName(List<Member> members, Runnable onAccepted, Consumer<String> onRejected) {
-        if (!configuredName.isSet()
-                || configuredName.equals(storedName)
-                || IdentityRecord.load(context.metadata()) == null) {
+        boolean isBlank = IdentityRecord.load(context.metadata()) == null;
+        if (!getName().isSet() && context.settings().requiresClusterName()) {
+            if (isBlank) {
+                onRejected.accept(
+                        "a blank node whose --listen is not a loopback address needs --cluster-name, so that a wrong seed cannot"
+                                + " lead it into another cluster; if its cluster has no name yet, first restart the members with that flag");
+            } else {
+                context.getLog()
+                        .warn(
+                                "the cluster has no name, so no blank node can join it or rebuild a lost disk; restart each member with --cluster-name");
+                onAccepted.run();
+            }
+        } else if (!configuredName.isSet() || configuredName.equals(storedName) || isBlank) {
             onAccepted.run();
         } else if (storedName.isSet()) {
             onRejected.accept("the data directory belongs to cluster %s, but --cluster-name is %s"

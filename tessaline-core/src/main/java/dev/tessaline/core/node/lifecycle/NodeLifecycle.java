@@ -17,6 +17,7 @@ import dev.tessaline.core.node.identity.IdentityRecord;
 import dev.tessaline.core.node.identity.PeerProgressTable;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.ownership.OwnershipService;
+import dev.tessaline.core.ownership.descriptor.ProcessRef;
 import dev.tessaline.core.ownership.persistence.StartMode;
 import dev.tessaline.core.ring.ClusterIdentity;
 import dev.tessaline.core.ring.Member;
@@ -55,6 +56,7 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
     private final PredecessorCheck predecessorCheck;
     private final NodeReplacement replacement;
     private @Nullable IdentityRecord identity;
+    private ProcessRef provedPredecessor = ProcessRef.NONE;
     private boolean stopped;
     private volatile boolean started;
 
@@ -121,6 +123,11 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
         return started;
     }
 
+    /** Returns the process whose restart proof this one has started with, or {@link ProcessRef#NONE}. */
+    public ProcessRef getProvedPredecessor() {
+        return provedPredecessor;
+    }
+
     /** Returns the cluster of a started process. */
     public ClusterIdentity getCluster() {
         return Objects.requireNonNull(identity).cluster();
@@ -154,6 +161,11 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
 
     private void continueMember(ClusterRoster roster, Member known) {
         if (!checkRack(roster, known)) {
+            return;
+        }
+        if (services.getRecordOrigin().hasForeignRecords(roster.cluster().clusterId())) {
+            rejectSettings(
+                    "records/ of the data directory belongs to another cluster; attach this node's own volume or an empty one, or correct --seeds");
             return;
         }
         context.localProcess().setIdentity(roster.cluster().clusterId(), known.id(), 0);
@@ -237,6 +249,9 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
         FeatureLevel level = FeatureLevelTracker.addStartLevel(batch, context.localProcess(), mode);
         join.getNameCheck().addName(batch);
         boolean restarted = identity != null;
+        if (identity != null && mode == StartMode.INTACT) {
+            provedPredecessor = new ProcessRef(local.id(), identity.member().processId());
+        }
         if (!restarted) {
             join.addRecords(batch, roster);
             MembershipService.addMembers(batch, roster.members());

@@ -2,7 +2,6 @@ package dev.tessaline.core.ownership.message;
 
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.RpcMethod;
-import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.wire.Empty;
 import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireReader;
@@ -17,9 +16,8 @@ public final class OwnershipRpc {
     public static final RpcMethod<Empty, Digest> GET_DIGEST =
             new RpcMethod<>(49, Lane.DATAGRAM, Empty::decode, Digest::decode);
 
-    /** Asks for the ranges of which the receiver may hold records, in any role. */
-    public static final RpcMethod<Empty, RangeSet> LIST_COPIES =
-            new RpcMethod<>(51, Lane.CONTROL, Empty::decode, RangeSet::decode);
+    public static final RpcMethod<Empty, CopyReport> LIST_COPIES =
+            new RpcMethod<>(51, Lane.CONTROL, Empty::decode, CopyReport::decode);
 
     private OwnershipRpc() {}
 

@@ -2,15 +2,16 @@ package dev.tessaline.core.ownership.peer;
 
 import dev.tessaline.core.messaging.MemberPoll;
 import dev.tessaline.core.messaging.Rpc;
+import dev.tessaline.core.ownership.descriptor.ProcessRef;
+import dev.tessaline.core.ownership.message.CopyReport;
 import dev.tessaline.core.ownership.message.OwnershipRpc;
-import dev.tessaline.core.ownership.state.LocalRange;
 import dev.tessaline.core.ownership.state.OwnershipContext;
-import dev.tessaline.core.ownership.state.RangeTable;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.wire.Empty;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,29 +24,25 @@ import java.util.stream.Stream;
  */
 public final class CopyCensus {
     private final OwnershipContext context;
-    private final MemberPoll<Empty, RangeSet> poll;
+    private final MemberPoll<Empty, CopyReport> poll;
     private final Map<NodeId, RangeSet> copiesById = new TreeMap<>();
+    private final List<ProcessRef> answeringProcesses = new ArrayList<>();
     private final Map<TokenRange, List<NodeId>> holdersByRange = new HashMap<>();
     private boolean polling;
 
-    public CopyCensus(OwnershipContext context, RangeTable table, Rpc rpc) {
+    public CopyCensus(OwnershipContext context, Rpc rpc) {
         this.context = context;
         this.poll = new MemberPoll<>(
                 context.environment(),
                 rpc,
                 OwnershipRpc.LIST_COPIES,
                 context.settings().requestTimeout());
-        rpc.register(
-                OwnershipRpc.LIST_COPIES,
-                (_, _, reply) -> reply.accept(RangeSet.of(table.getRanges().stream()
-                        .filter(range -> range.getRecord().holdsData())
-                        .map(LocalRange::getTokens)
-                        .toList())));
     }
 
     /** Forgets the answers, so that every member is asked again. */
     public void reset() {
         copiesById.clear();
+        answeringProcesses.clear();
         holdersByRange.clear();
     }
 
@@ -56,13 +53,22 @@ public final class CopyCensus {
                 .toList();
         if (!polling && !missingMembers.isEmpty()) {
             polling = true;
-            poll.collectReplies(missingMembers, Empty.INSTANCE, replies -> {
+            poll.collectResponses(missingMembers, Empty.INSTANCE, responses -> {
                 polling = false;
-                copiesById.putAll(replies);
+                for (MemberPoll.Response<CopyReport> response : responses) {
+                    copiesById.put(response.member().id(), response.reply().copies());
+                    answeringProcesses.add(new ProcessRef(
+                            response.member().id(), response.stamp().processId()));
+                }
                 holdersByRange.clear();
             });
         }
         return missingMembers.stream().map(Member::id).toList();
+    }
+
+    /** Returns the processes that have answered since the last reset. */
+    public List<ProcessRef> getAnsweringProcesses() {
+        return answeringProcesses;
     }
 
     /** Returns the members of {@code rack} that may hold a part of {@code tokens}. */

@@ -1,6 +1,7 @@
 package dev.tessaline.core.ownership.procedure;
 
 import dev.tessaline.core.ownership.descriptor.Claim;
+import dev.tessaline.core.ownership.descriptor.ProcessRef;
 import dev.tessaline.core.ownership.message.RangeReport;
 import dev.tessaline.core.ownership.message.RangeRequest;
 import dev.tessaline.core.ownership.peer.CopyCensus;
@@ -9,7 +10,6 @@ import dev.tessaline.core.ownership.peer.RangeClient;
 import dev.tessaline.core.ownership.state.LocalRange;
 import dev.tessaline.core.ownership.state.OwnershipContext;
 import dev.tessaline.core.ownership.state.RangeWork;
-import dev.tessaline.core.ownership.state.RangeWork.RecoverySource;
 import dev.tessaline.core.ownership.state.SnapshotPull;
 import dev.tessaline.core.ownership.state.TakeoverState;
 import dev.tessaline.core.ownership.status.MoveKind;
@@ -21,15 +21,14 @@ import dev.tessaline.core.ring.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A takeover without two witnesses, for a range that lost two racks. Only an operator starts it, because writes that
  * were on the lost replicas alone are gone, and an old copy can bring back deleted keys. The target keeps its own copy
  * and merges every other that a member retains, whatever that node's role. The operator has accepted only the losses that
- * preceded the request, so the recovery stops if a copy is lost later.
+ * preceded the request, so the recovery stops if it meets a later process, which may have lost a copy or brought a foreign one.
  */
 final class Recovery implements RangeProcedure {
     /** The number of nodes per rack, clockwise, that are asked besides those of the census. A copy can move only to one of them. */
@@ -45,8 +44,8 @@ final class Recovery implements RangeProcedure {
     private final Takeover takeover;
     private final CopyCensus census;
 
-    /** @param lostSources the nodes that have restarted without the copy that an earlier search found */
-    private record CopySearch(List<NodeId> copyHolders, List<NodeId> missingNodes, List<NodeId> lostSources) {}
+    private record CopySearch(
+            List<NodeId> copyHolders, List<NodeId> missingNodes, List<ProcessRef> answeringProcesses) {}
 
     Recovery(
             OwnershipContext context,
@@ -92,7 +91,8 @@ final class Recovery implements RangeProcedure {
     /** Gives the procedures that lose nothing the time to start, and never interrupts their transfers. */
     private void startRecoveryIfStuck(LocalRange range) {
         RangeWork work = range.getWork();
-        if (stopIfSourceIsLost(range, searchForCopies(range, new RangeRequest.Poll()))) {
+        if (stopIfRestarted(
+                range, searchForCopies(range, new RangeRequest.Poll()).answeringProcesses())) {
             return;
         }
         Duration delay = context.settings().witnessTimeout().multipliedBy(2);
@@ -112,7 +112,8 @@ final class Recovery implements RangeProcedure {
     private void mergeCopies(LocalRange range, Claim claim, boolean mergedOnce) {
         RangeWork work = range.getWork();
         CopySearch search = searchForCopies(range, new RangeRequest.RecordClaim(claim));
-        if (stopIfSourceIsLost(range, search)) {
+        if (stopIfRestarted(range, search.answeringProcesses())
+                || stopIfRestarted(range, census.getAnsweringProcesses())) {
             return;
         }
         search.missingNodes().addAll(census.pollMissingMembers());
@@ -140,14 +141,16 @@ final class Recovery implements RangeProcedure {
     }
 
     /** Forgets the request and the recovery, as a restart does. The claim stays open until a takeover or a recovery closes it. */
-    private boolean stopIfSourceIsLost(LocalRange range, CopySearch search) {
-        if (search.lostSources().isEmpty()) {
+    private boolean stopIfRestarted(LocalRange range, List<ProcessRef> answeringProcesses) {
+        RangeWork work = range.getWork();
+        Optional<ProcessRef> newProcess = answeringProcesses.stream()
+                .filter(process -> !process.equals(work.recoveryProcesses.get(process.node())))
+                .findFirst();
+        if (newProcess.isEmpty()) {
             return false;
         }
         context.events()
-                .recordEvent(
-                        OwnershipEvent.RECOVERY_STOPPED, search.lostSources().getFirst());
-        RangeWork work = range.getWork();
+                .recordEvent(OwnershipEvent.RECOVERY_STOPPED, newProcess.get().node());
         work.recoveryRequested = false;
         work.resetTimeout(RangeWork.Timeout.RECOVERY_DELAY);
         if (work.takeover instanceof TakeoverState.Recovering) {
@@ -177,63 +180,28 @@ final class Recovery implements RangeProcedure {
 
     private CopySearch searchForCopies(LocalRange range, RangeRequest request) {
         CopySearch search = new CopySearch(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-        Map<NodeId, RecoverySource> sources = range.getWork().recoverySources;
         for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
             Set<NodeId> candidates = locator.listCandidates(range, rack, SEARCHED_NODES_PER_RACK);
             candidates.addAll(census.listHolders(range.getTokens(), rack));
-            candidates.addAll(sources.keySet());
             for (NodeId node : candidates) {
                 RangeReport report = client.askPeer(range, node, rack, request);
-                Member member = context.findPeer(node);
-                if (member == null || context.isInOtherRack(node, rack)) {
+                if (context.findPeer(node) == null || context.isInOtherRack(node, rack)) {
                     continue;
                 }
-                RecoverySource source = sources.get(node);
-                if (report == null || isRestartUnknownToGossip(source, report, member)) {
+                if (report == null) {
                     // A member that is DOWN may hold the only copy. Only an operator's removal ends the wait for it.
                     search.missingNodes().add(node);
-                } else if (mayHaveLostCopy(source, report, member)) {
-                    search.lostSources().add(node);
-                } else if (report.record().holdsData()) {
-                    if (source == null || isProcessOf(member, report)) {
-                        // Otherwise gossip may have the generation of a later process than that of the report.
-                        sources.put(node, new RecoverySource(report.process(), member.generation()));
-                    }
+                    continue;
+                }
+                search.answeringProcesses().add(report.process());
+                if (report.record().holdsData()) {
                     // Voting copies go first, since merging a copy with a higher purged round erases what was merged
                     // before.
                     search.copyHolders()
                             .add(report.voting() ? 0 : search.copyHolders().size(), node);
-                } else {
-                    sources.remove(node);
                 }
             }
         }
         return search;
-    }
-
-    /** Only gossip tells how many processes have followed that of {@code source}. */
-    private static boolean isRestartUnknownToGossip(
-            @Nullable RecoverySource source, RangeReport report, Member member) {
-        return hasRestarted(source, report) && !isProcessOf(member, report);
-    }
-
-    /**
-     * A process deletes its copy only once its rack has another. A node that has lost only its records still reports a copy, and
-     * only its first process after that loss starts stale.
-     */
-    private static boolean mayHaveLostCopy(@Nullable RecoverySource source, RangeReport report, Member member) {
-        return source != null
-                && hasRestarted(source, report)
-                && (report.startedStale()
-                        || !report.record().holdsData()
-                        || member.generation() > source.generation() + 1);
-    }
-
-    private static boolean hasRestarted(@Nullable RecoverySource source, RangeReport report) {
-        return source != null && !source.process().equals(report.process());
-    }
-
-    private static boolean isProcessOf(Member member, RangeReport report) {
-        return member.processId() == report.process().processId();
     }
 }

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The volatile progress of the procedures that run on one range. It exists only while the range waits for something. */
@@ -32,9 +31,6 @@ public final class RangeWork {
     /** What the range waits for, and the uptimes at which {@code kind} and {@code cause} took their values. */
     public record Wait(MoveKind kind, WaitCause cause, NodeId peer, long kindStartNanos, long causeStartNanos) {}
 
-    /** A process that has reported a copy, and the generation that gossip then had for its node. */
-    public record RecoverySource(ProcessRef process, long generation) {}
-
     public final List<RangeCall> calls = new ArrayList<>();
     public final List<SnapshotPull> pulls = new ArrayList<>();
 
@@ -48,8 +44,8 @@ public final class RangeWork {
 
     public boolean recoveryRequested;
 
-    /** The processes that have reported a copy of the range since the latest request for a recovery. */
-    public final Map<NodeId, RecoverySource> recoverySources = new TreeMap<>();
+    /** The process of each member as of the latest request for a recovery. */
+    public Map<NodeId, ProcessRef> recoveryProcesses = Map.of();
 
     private final Map<Timeout, Long> deadlinesNanos = new EnumMap<>(Timeout.class);
     private @Nullable Wait previousWait;
@@ -68,7 +64,7 @@ public final class RangeWork {
         aborts = other.aborts;
         copyPrepared = other.copyPrepared;
         recoveryRequested = other.recoveryRequested;
-        recoverySources.putAll(other.recoverySources);
+        recoveryProcesses = other.recoveryProcesses;
 
         deadlinesNanos.putAll(other.deadlinesNanos);
         wait = other.wait;
@@ -102,10 +98,10 @@ public final class RangeWork {
         }
     }
 
-    /** Accepts the losses so far, and drops the replies that may predate them. */
-    public void requestRecovery() {
+    /** Accepts the losses that preceded {@code processes}, and drops the replies that may predate them. */
+    public void requestRecovery(Map<NodeId, ProcessRef> processes) {
         recoveryRequested = true;
-        recoverySources.clear();
+        recoveryProcesses = processes;
         calls.clear();
     }
 
