@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -34,20 +33,22 @@ public final class BootClockCheck {
     private static final int MAX_REFERENCES_PER_RACK = 5;
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
-    /** Limits the round trip of a usable sample, and the change of an offset that is not saved. */
+    /** Limits the round trip of a sample that is saved or verifies the boot clock, and the change of an offset that is not saved. */
     private static final long RESOLUTION_MICROS = 250_000;
 
     /** With the error of two samples, this stays below the margin by which a confirmation outlasts a proof. */
     private static final long MAX_CHANGE_MICROS = 2 * RESOLUTION_MICROS;
+
+    private static final long TOLERANCE_MICROS = ClusterClock.TOLERANCE.toNanos() / 1000;
 
     private final Environment environment;
     private final Rpc rpc;
     private final ClusterView cluster;
     private final MetadataStore metadata;
     private final Map<NodeId, Reference> references = new TreeMap<>();
+    private List<Reference> latestOtherRackOffsets = List.of();
     private boolean verifying;
     private boolean detectingPause;
-    private boolean otherRackAnswered;
     private boolean unsaved;
     private boolean saving;
 
@@ -63,10 +64,12 @@ public final class BootClockCheck {
 
         /** A reboot or a pause of the peer sets its boot clock back, which leaves only the wall clocks to compare. */
         boolean showsLocalPauseSince(Reference saved) {
-            long toleranceMicros = ClusterClock.TOLERANCE.toNanos() / 1000;
-            return !matchesBootClock(saved, toleranceMicros)
-                    && (bootOffsetMicros > saved.bootOffsetMicros
-                            || wallOffsetMicros - saved.wallOffsetMicros > toleranceMicros);
+            return !matchesBootClock(saved, TOLERANCE_MICROS)
+                    && (bootOffsetMicros > saved.bootOffsetMicros || hasWallClockGainedOn(saved.wallOffsetMicros));
+        }
+
+        boolean hasWallClockGainedOn(long earlierOffsetMicros) {
+            return wallOffsetMicros - earlierOffsetMicros > TOLERANCE_MICROS;
         }
 
         boolean matchesWallClock(Reference other, long toleranceMicros) {
@@ -115,32 +118,47 @@ public final class BootClockCheck {
     }
 
     /**
-     * Tells {@code onResult} whether a peer shows that this machine has been paused since the offsets were saved. The answer is false if
-     * other racks answer, but none of those peers. This must be called before the first round of this process ends. The offsets stay as
+     * Tells {@code onResult} whether a peer shows that this machine has been paused since the offsets were saved. If other racks answer,
+     * but none of those peers, their wall clocks decide. This must be called before the first round of this process ends. The offsets stay as
      * they are until {@link #endPauseDetection}, so a later process can repeat the check.
      */
     public void detectPause(Consumer<Boolean> onResult) {
         detectingPause = true;
         Map<Integer, Member> peersByRack = new TreeMap<>();
         listReferencePeers().forEach(peer -> peersByRack.putIfAbsent(peer.rack(), peer));
-        pollForPause(List.copyOf(peersByRack.values()), peersByRack.isEmpty(), onResult);
+        pollForPause(List.copyOf(peersByRack.values()), false, onResult);
     }
 
     private void pollForPause(List<Member> peers, boolean lastAttempt, Consumer<Boolean> onResult) {
-        new ClockPoll(samples -> !measureOffsets(samples).isEmpty(), samples -> {
-                    List<Reference> offsets = measureOffsets(samples);
-                    if (offsets.isEmpty() && !lastAttempt) {
+        // A slow reply counts too, since its error is below the tolerance.
+        new ClockPoll(samples -> !samples.isEmpty(), samples -> {
+                    if (!samples.isEmpty()) {
+                        onResult.accept(samples.stream()
+                                .map(this::measureOffset)
+                                .anyMatch(current -> current.showsLocalPauseSince(getSaved(current))));
+                    } else if (lastAttempt) {
+                        onResult.accept(latestOtherRackOffsets.stream()
+                                .anyMatch(current ->
+                                        current.hasWallClockGainedOn(getSavedWallOffsetMicros(current.rack))));
+                    } else {
                         environment
                                 .loop()
                                 .schedule(
                                         RETRY_DELAY,
-                                        () -> pollForPause(listReferencePeers(), otherRackAnswered, onResult));
-                    } else {
-                        onResult.accept(
-                                offsets.stream().anyMatch(current -> current.showsLocalPauseSince(getSaved(current))));
+                                        () -> pollForPause(
+                                                listReferencePeers(), !latestOtherRackOffsets.isEmpty(), onResult));
                     }
                 })
                 .start(environment, rpc, peers);
+    }
+
+    /** Without a saved offset, the wall clocks of {@code rack} are taken to have matched the local one. */
+    private long getSavedWallOffsetMicros(int rack) {
+        return references.values().stream()
+                .filter(reference -> reference.rack == rack)
+                .mapToLong(Reference::wallOffsetMicros)
+                .max()
+                .orElse(0);
     }
 
     public void endPauseDetection() {
@@ -161,7 +179,12 @@ public final class BootClockCheck {
 
     /** Takes the samples of a routine round, unless the saved offsets are still needed. */
     void updateReferences(List<ClockSample> samples, int localRack) {
-        otherRackAnswered |= samples.stream().anyMatch(sample -> sample.rack() != localRack);
+        if (detectingPause && samples.stream().anyMatch(sample -> sample.rack() != localRack)) {
+            latestOtherRackOffsets = samples.stream()
+                    .filter(sample -> sample.rack() != localRack)
+                    .map(this::measureOffset)
+                    .toList();
+        }
         if (verifying || detectingPause) {
             return;
         }
@@ -200,8 +223,7 @@ public final class BootClockCheck {
                 .toList();
         return unchanged.stream().map(Reference::rack).distinct().count() > 1
                 || unchanged.stream()
-                        .anyMatch(current ->
-                                !getSaved(current).matchesWallClock(current, ClusterClock.TOLERANCE.toNanos() / 1000));
+                        .anyMatch(current -> !getSaved(current).matchesWallClock(current, TOLERANCE_MICROS));
     }
 
     private Reference getSaved(Reference current) {
@@ -210,22 +232,20 @@ public final class BootClockCheck {
 
     private List<Reference> measureOffsets(List<ClockSample> samples) {
         return samples.stream()
-                .flatMap(sample -> measureOffset(sample).stream())
+                .filter(sample -> sample.replyMicros() - sample.requestMicros() <= RESOLUTION_MICROS)
+                .map(this::measureOffset)
                 .toList();
     }
 
-    private Optional<Reference> measureOffset(ClockSample sample) {
+    private Reference measureOffset(ClockSample sample) {
         ClockReading reading = sample.reading();
-        if (sample.replyMicros() - sample.requestMicros() > RESOLUTION_MICROS) {
-            return Optional.empty();
-        }
         Clock clock = environment.clock();
         long ageMicros = clock.getTimeNanos() / 1000 - (sample.requestMicros() + sample.replyMicros()) / 2;
-        return Optional.of(new Reference(
+        return new Reference(
                 sample.node(),
                 sample.rack(),
                 reading.bootTimeMicros() + ageMicros - clock.getBootTimeMicros(),
-                reading.wallTimeMicros() + ageMicros - clock.getWallTimeMicros()));
+                reading.wallTimeMicros() + ageMicros - clock.getWallTimeMicros());
     }
 
     private long countReferences(int rack) {

@@ -5,6 +5,7 @@ import static dev.tessaline.core.ownership.OwnershipScenario.LONG_WAIT;
 import dev.tessaline.core.node.status.ConfirmationOutcome;
 import dev.tessaline.simulator.check.CheckFailure;
 import dev.tessaline.simulator.disk.SimulatedDisk;
+import dev.tessaline.simulator.environment.NetworkConditions;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
@@ -21,6 +22,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Restarts after which the proof has not lapsed by the boot clock, although the wall clock or the peers suggest that it has. */
 class DisputedProofScenarioTest {
     private static final Duration JUMP = Duration.ofMinutes(3);
+    private static final int READ_CLOCKS_TYPE = 33;
 
     private final OwnershipScenario scenario = new OwnershipScenario(3);
     private final SimulatedNode nodeA = scenario.ownerA;
@@ -104,6 +106,38 @@ class DisputedProofScenarioTest {
         });
     }
 
+    @Test
+    void snapshotServesNoOldValueOnAPausedMachineWhoseWitnessAnswersSlowly() {
+        assertSnapshotServesNoOldValue(pause -> {
+            nodeA.getHost().setClockSkew(pause.negated());
+            scenario.network.setConditions(
+                    NetworkConditions.RELIABLE.withDelay(Duration.ofMillis(130), Duration.ofMillis(140)));
+        });
+    }
+
+    /** The snapshot has no offsets of b2, which joins later. */
+    @Test
+    void snapshotServesNoOldValueOnAPausedMachineThatReadsOnlyTheClocksOfAnUnknownPeer() {
+        assertSnapshotServesNoOldValue(pause -> {
+            nodeA.getHost().setClockSkew(pause.negated());
+            dropClockReadings(nodeA, nodeB);
+            scenario.cluster.join("b2");
+        });
+    }
+
+    @Test
+    void nodeServesWithOneWitnessAfterReadingOnlyTheClocksOfAnUnknownPeer() {
+        nodeA.crash();
+        SimulatedNode joiner = scenario.cluster.join("b2");
+        scenario.cluster.runUntil("b2 is a member", joiner::isMember);
+        nodeC.crash();
+        dropClockReadings(nodeA, nodeB);
+        nodeA.start();
+        scenario.cluster.runFor(LONG_WAIT);
+
+        scenario.assertReadable(nodeB, valueIds);
+    }
+
     /** Each running node reads what it would read after a plain restart beside a dead rack. */
     @Test
     @ExpectedToFail(
@@ -169,9 +203,17 @@ class DisputedProofScenarioTest {
         scenario.cluster.runFor(LONG_WAIT);
         scenario.assertKeyIsRefused(nodeB);
 
+        scenario.network.heal();
         startAndConfirmDisk(nodeC);
         scenario.cluster.awaitSettled();
         scenario.assertReadable(nodeB, Map.of(OwnershipScenario.KEY, valueId));
+    }
+
+    private void dropClockReadings(SimulatedNode reader, SimulatedNode peer) {
+        scenario.network.drop(packet -> packet.requestType() == READ_CLOCKS_TYPE
+                && packet.isReply()
+                && packet.source().equals(peer.getHost())
+                && packet.destination().equals(reader.getHost()));
     }
 
     private void startAndConfirmDisk(SimulatedNode node) {

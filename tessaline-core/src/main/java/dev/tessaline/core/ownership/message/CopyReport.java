@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record CopyReport(RangeSet copies, @Nullable Evidence evidence) implements Encodable {
     /**
+     * What a recovery needs to know about the copies.
+     *
      * @param unidentifiedRanges where the records may be of another cluster
      * @param provedPredecessor the process of which a restart proof shows that this one has all its writes, or {@link ProcessRef#NONE}
      */
