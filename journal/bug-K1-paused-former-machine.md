@@ -12,7 +12,7 @@ If that peer has rebooted, its wall clock decides. The saved offsets stay unchan
 **Rejected.** Treating every proof as disputed until a boot clock matches would need `confirm-disk` whenever the only witness has rebooted or was paused.
 
 **What remains.** The witness's machine is paused as long as the former one, to within 1 s. Without a correction, both then read what they would read after a plain restart; with one, what they would read after
-a jump of that wall clock. Both must be served with one witness, so no rule can refuse only the pause. `--require-both-witnesses` refuses all of them. The check also finds nothing if none of the up to five saved machines of the witness's rack answers.
+a jump of that wall clock. Both must be served with one witness, so no rule can refuse only the pause. `--require-both-witnesses` refuses all of them. In 0.6.0 the check also found nothing if none of the saved machines answered, or only slowly; [that is fixed](limits-of-any-server.md#a-volume-runs-elsewhere-while-two-machines-are-paused).
 
 **Cost.** One round of datagrams at each start. A machine that was paused between the last samples of its former process and its start needs both witnesses, as after a reboot.
 So does a node whose saved peer has moved, in that time, to a machine with a longer uptime (H67, a model tester's lead). That peer's boot clock has gained and its wall clock has not, which is also what a pause shows if the peer's wall clock follows the paused machine.

@@ -21,7 +21,7 @@ It fails after 10 s, since a seed that has just started contacts the node before
 So does one foreign seed whose cluster has had a member at a silent seed's address, or whose silent neighbours are all of the other address family. Two sets of nodes with seeds of their own have no sign of each other.
 
 **Tests.** `ClusterChoiceTest.onlySeedThatAnswersIsNeverTrustedAlone`, `nodeWithOutdatedSeedsNamesTheRemedy` and `ClusterCreationTest.partitionedSetsWithTheSameSeedsCreateOneCluster` failed before the fix.
-`deadSeedsThatAreNoMembersDoNotBlockAJoin` required the unsafe join; its two successors require it within 6 s instead of 33, given a second member or a name. `twoSeedsOfAnotherClusterAreNotTrusted` is expected to fail.
+`deadSeedsThatAreNoMembersDoNotBlockAJoin` required the unsafe join; its two successors require it within 6 s instead of 33, given a second member or a name.
 
 **Two finds of a model tester of the fixes.** H59: a silent seed was compared with the members as text, so a host name never matched an advertised IP address, and the removed timeout had hidden that. Both sides are now resolved too
 (`silentSeedIsRecognizedAsAMemberUnderAnotherSpelling`). And one foreign seed was still trusted if the other seeds were blank.
@@ -32,7 +32,7 @@ A silent address no longer counts if it is a record of the advertised name of a 
 Nodes that advertise IP addresses give no such evidence, and their names look like three service names that a partition has halved. `init` then still fails, and says to take the silent addresses out.
 `ClusterCreationTest.secondRecordsOfTheFoundersAreNoSilentSeeds` failed without the fix.
 
-## Why the rest has no fix
+## Why the rest has no fix without a name
 
 Without a name, a blank node knows only its seeds and their answers. In each row, those are the same in both columns, so the node must do the same in both.
 
@@ -45,3 +45,12 @@ Without a name, a blank node knows only its seeds and their answers. In each row
 
 Waiting in those cases would stop ordinary joins, and the unattended rebuild of a wiped node. Two sets of nodes with seeds of their own likewise see what one complete set sees, so `init` must trust `--expect`.
 `--cluster-name`, or a cluster secret for each cluster, supplies the missing fact for a join.
+
+## The name is required since 0.7.0
+
+The argument assumed an optional name. A blank node now exits with 2 without one, unless it listens on loopback, where it reaches no other machine's cluster, or has `--insecure`. The check precedes its first message.
+Members still start without a name, with a warning, so that a rolling upgrade needs no second pass. A default name would have been the same in every cluster, and one derived from the cluster secret would change with its rotation.
+
+**Cost.** An unnamed cluster takes no new or wiped node until its members have restarted with a name.
+
+`twoSeedsOfAnotherClusterAreNotTrusted` and `singleSeedOfAnotherClusterIsNotTrusted` were expected to fail, and now pass for such a node, with and without names. Sets with seeds of their own remain [a limit](limits-of-any-server.md#two-sets-of-nodes-are-each-initialized).

@@ -31,6 +31,18 @@ A crash after the deletion leaves an empty copy with unknown bounds. Its range s
 **Tests.** Two cases of `SalvagedCopyErasureTest`, and `SalvagedCopyScenarioTest.continuousRepairFetchesNoSalvagedRecordAfterAFailedFirstWriteAndACrash`, failed before the fix.
 On real processes, with up to eight restarts per run, 3 of 3 runs spread the keys before the fix, by their fourth restart. None of 24 restarts did after it.
 
-**Limit.** `recover` merges every kept copy, so it merges another cluster's records if their node has not erased them yet. That node must have no metadata, or the volume no `EPOCHS`; otherwise it does not start.
-No test can require otherwise: such a directory has the same form as the node's own after a loss of its metadata, or after a late mount during an upgrade, and `recover` must keep those records.
-A cluster id in `EPOCHS` would narrow the case to volumes of earlier releases; it is not built.
+## A recovery merged them
+
+In 0.6.0, `recover` merged every kept copy, also another cluster's records that their node had not erased yet. Such a directory had the same form as the node's own after a loss of its metadata.
+
+**Fix.** From feature level 5, `records/EPOCHS` names the cluster. A member writes that line once it holds no kept records of unknown origin, so a foreign volume never gains the id, however often it restarts.
+
+| Kept records name | Result |
+|---|---|
+| This cluster | They are merged, as before. |
+| Another cluster | The node exits with 2 before it stores an identity. A volume without records loses its id, and is reused. |
+| No cluster | The member reports them, and `recover` needs `--accept-unidentified-copies`. Below level 5 that holds for every copy, since a node of 0.6.0 reports nothing. |
+
+**Rejected.** Starting with a foreign copy that recoveries skip. The node would have to erase it before it could own the range, and it may be the other cluster's last copy. A founder, and a node with its own metadata, already refuse such a volume.
+
+**Tests.** Three cases of `RecoveryScenarioTest` and two of `ForeignRecordsTest` cover the rules, and two of `DamagedMetadataIT` the exit codes on real processes.

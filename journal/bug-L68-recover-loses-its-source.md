@@ -19,7 +19,7 @@
 
 **Rejected.** Waiting for the lost copy inside the recovery. If another rack has finished meanwhile, the range serves, so no new request would ever cover it and end the wait.
 
-**What remains.** Two cases have a line in the README, and tests that are expected to fail.
+**What remained** in 0.6.0, until [L78](bug-L78-recovery-source-on-an-old-directory.md) replaced this fix:
 
 - The source loses its records before any recovering node has had its answer. That takes milliseconds after the request, or a cut link. A holder that only the census finds is first asked 4 s after the request.
   Gossip could name the process that ran at the request, but it is often behind just then, because the operator has restarted the wiped nodes.

@@ -6,7 +6,7 @@
 
 **Cause.** The node kept its metadata, so it still reported a copy. Only its first process after the loss starts stale, and no recovering node heard from that one.
 
-**Fix.** A recovering node also stops if the source's generation has risen by more than one between two answers. Range reports carry no generation, so it waits until gossip names the process that answers. No message has changed.
+**Fix.** A recovering node also stops if the source's generation has risen by more than one between two answers. Range reports carry no generation, so it waits until gossip names the process that answers. No message has changed. [L78](bug-L78-recovery-source-on-an-old-directory.md) has replaced this rule.
 
 **Cost.** After two harmless restarts of a source between its answers, the operator must run `recover` again.
 
