@@ -65,17 +65,19 @@ final class KeyReplacement extends JobUpdate {
             return createResult(state, UNCHANGED_REPLY);
         }
         WriteInfo info = mergeFloors(state, time);
+        Version floor = info.floor();
         if (record.getEventTimeMillis().isEmpty()) {
             // A late report from after --changed-before must still apply.
             long writtenMicros = Math.clamp(selection.maxTimestampMicros(), 0, time.getMicros());
-            info = selectHigherFloor(info, createFloorInfo(writtenMicros));
+            floor = Version.createFloor(Math.max(floor.timestampMicros(), writtenMicros));
         }
         KeyState newState = (value == null
                         ? state.withoutValue(time)
                         : state.withValue(value, record.expiresAtMillis(), time))
                 .withWriteInfo(new WriteInfo(
-                        info.floor(),
-                        info.floorSetByReport(),
+                        floor,
+                        info.floorSetByReport()
+                                && floor.timestampMicros() == info.floor().timestampMicros(),
                         record.getEventTimeMillis(),
                         time.getMicros(),
                         selectedMicros));
@@ -112,15 +114,8 @@ final class KeyReplacement extends JobUpdate {
         WriteInfo info = getRecord().getWriteInfo();
         boolean valid =
                 info.getFloorMillis() <= (info.floorSetByReport() ? time.maxValidFloorMillis() : time.getMillis());
-        return selectHigherFloor(state.getWriteInfo(), valid ? info : createFloorInfo(time.getMicros()));
-    }
-
-    private static WriteInfo selectHigherFloor(WriteInfo present, WriteInfo other) {
-        return present.admitsReport(other.floor()) ? other : present;
-    }
-
-    private static WriteInfo createFloorInfo(long timeMicros) {
-        return WriteInfo.ofBlindWrite(Version.createFloor(timeMicros));
+        WriteInfo backupInfo = valid ? info : WriteInfo.ofBlindWrite(Version.createFloor(time.getMicros()));
+        return state.getWriteInfo().admitsReport(backupInfo.floor()) ? backupInfo : state.getWriteInfo();
     }
 
     /** Returns whether the key has no value, and a purge removes its time or has done so. That must not change the result. */

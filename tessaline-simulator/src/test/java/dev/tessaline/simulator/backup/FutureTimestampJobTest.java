@@ -288,6 +288,21 @@ class FutureTimestampJobTest extends JobFixture {
         assertThat(readAfterDelayedStores()).isEqualTo("restored");
     }
 
+    @ParameterizedTest
+    @EnumSource(Kind.class)
+    void aValueRejectsEveryReportWithTheEventTimeOfTheFutureReportThatItReplaced(Kind kind) {
+        // One of the two orders gives the second report the higher hash.
+        for (List<String> values : List.of(List.of("one", "two"), List.of("two", "one"))) {
+            long eventTimeMillis = getTimeMillis() + 60_000;
+            sendReport(eventTimeMillis, values.getFirst());
+            runJob(kind, createValue("job"));
+
+            sendReport(eventTimeMillis, values.getLast());
+
+            assertThat(readAfterDelayedStores()).isEqualTo("job");
+        }
+    }
+
     @Test
     void aReportTakesEffectAfterASetAboveTheFutureReportOfAnInterruptedImport() {
         interruptJob(Kind.IMPORT, createReport(getTimeMillis() + 240_000, "ended"));

@@ -296,11 +296,9 @@ class RestoreSelectionTest extends JobFixture {
         });
         long maxMicros = (getTimeMillis() + 1000) * 1000;
         cluster.runFor(Duration.ofSeconds(scenario.equals("purged") ? 180 : 3));
-        SimulatedJob job = createDelayedJob(
-                Kind.RESTORE, new EventTimeWrite(1000, value, Expiry.ofUnixTime(maxMicros / 1000)).toRecord(0));
-        job.setTimes(minMicros, maxMicros);
-        runUntilPermit(() -> job.startTask(cluster.getNode("b1")));
-        finishJob(job);
+        replaceKey(
+                new EventTimeWrite(1000, value, Expiry.ofUnixTime(maxMicros / 1000)).toRecord(0),
+                new KeyReplacer.Selection(minMicros, maxMicros, false, 0));
 
         assertThat(replaceKey(new KeyReplacer.Selection(minMicros, maxMicros, false, getTimeMillis() * 1000))
                         .replacedCount())
