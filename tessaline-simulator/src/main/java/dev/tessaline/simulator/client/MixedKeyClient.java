@@ -58,6 +58,8 @@ public final class MixedKeyClient {
     private long lastChangeStartTick;
 
     /**
+     * Describes one key.
+     *
      * @param hasReports whether the key gets reports. A first report can have a lower version than a purged tombstone.
      * @param maxWriteTimeMillis bounds the cluster time of every write so far
      */
