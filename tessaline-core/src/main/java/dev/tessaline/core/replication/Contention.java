@@ -1,5 +1,6 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.replication.context.ReplicationSettings;
 import dev.tessaline.core.replication.round.RoundTable;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.Metrics;
@@ -9,11 +10,15 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when one batch prepares, and with which ballot, while other coordinators use its key. It affects only speed.
+ * Decides when one batch prepares, and with which ballot, while other coordinators use its key. Safety does not depend on it.
  *
  * <p>A batch that finds an open promise polls until that is closed, and outbids it only if it lasts far longer than a
  * proposal takes. Those that find the key free at the same moment all prepare. The one that has waited longest then has
  * the highest ballot, so none starves.
+ *
+ * <p>A blind write erases the {@link ChangeHistory}, without which an outbid accept ends UNCERTAIN. So the ballot of a
+ * conditional write is ahead of cluster time, and the SETs around it are proposals too. It advances in steps, within
+ * which age decides a race. Other ballots have no such lead, or a busy key would never return to blind writes.
  */
 final class Contention {
     private static final long MIN_POLL_DELAY_NANOS = 200_000;
@@ -23,14 +28,11 @@ final class Contention {
     /** One open promise may take this part of the remaining time. */
     private static final int MAX_YIELD_DIVISOR = 4;
 
-    /** A ballot is ahead of cluster time by this part of its batch's age, which exceeds the spread of one race. */
-    private static final int TIME_LEAD_DIVISOR = 16;
+    /** The ballot of a conditional write is one to two of these parts of the request timeout ahead of cluster time. */
+    private static final int LEAD_STEP_DIVISOR = 64;
 
-    /** Above a ballot that is ahead, the lead is smaller, so that ballots cannot run away from cluster time. */
-    private static final int BALLOT_LEAD_DIVISOR = 1024;
-
-    /** A batch with a stored attempt counts as this much older. It ends UNCERTAIN if eight changes pass it. */
-    private static final long STORED_ATTEMPT_AGE_MICROS = 200_000;
+    /** A ballot gains this part of its batch's age. That is too little for ballots to run away from cluster time. */
+    private static final int AGE_DIVISOR = 1024;
 
     private static final long MAX_OVERTAKING_LEAD_MICROS = 500_000;
 
@@ -41,9 +43,11 @@ final class Contention {
         private final RandomGenerator random;
         private final Metrics.Counter proposals;
         private final Metrics.Counter conflicts;
+        private final long leadStepMicros;
         private long meanPrepareNanos;
 
-        Statistics(Environment environment) {
+        Statistics(Environment environment, ReplicationSettings settings) {
+            leadStepMicros = Math.max(1, settings.requestTimeout().toNanos() / 1000 / LEAD_STEP_DIVISOR);
             random = environment.random();
             proposals = environment
                     .metrics()
@@ -64,14 +68,18 @@ final class Contention {
     private long overtakingLeadMicros;
     private int lossCount;
 
-    Contention(Statistics statistics, long nowNanos) {
+    Contention(Statistics statistics, long startNanos) {
         this.statistics = statistics;
-        this.startNanos = nowNanos;
+        this.startNanos = startNanos;
     }
 
-    /** Returns how long to wait before the next query, or null to outbid the open {@code promise} of another batch. */
+    /**
+     * Returns how long to wait before the next query, or null to outbid the {@code promise} of another coordinator.
+     *
+     * @param open false if one of two replicas has the accept already, which may also mean that the other one lags
+     */
     @Nullable
-    Duration getYieldDelay(Version promise, RoundTable rounds, long deadlineNanos) {
+    Duration getYieldDelay(Version promise, boolean open, RoundTable rounds, long deadlineNanos) {
         long nowNanos = rounds.getTimeNanos();
         if (!promise.equals(awaitedPromise)) {
             awaitedPromise = promise;
@@ -81,6 +89,9 @@ final class Contention {
                     proposalNanos << (1 + Math.min(lossCount, MAX_BACKOFF_EXPONENT)),
                     (deadlineNanos - nowNanos) / MAX_YIELD_DIVISOR);
             yieldEndNanos = nowNanos + drawNanos(maxNanos);
+        }
+        if (!open && yieldEndNanos - nowNanos > 2 * statistics.meanPrepareNanos) {
+            yieldEndNanos = nowNanos + 2 * statistics.meanPrepareNanos;
         }
         long remainingNanos = yieldEndNanos - nowNanos;
         return remainingNanos <= 0
@@ -93,17 +104,16 @@ final class Contention {
      * Returns the timestamp of a ballot whose prepare starts now.
      *
      * @param timeMicros cluster time, or {@link Long#MIN_VALUE} if the ballot ignores it
+     * @param conditional whether the result depends on the base
      */
-    long startPrepare(long aboveMicros, long timeMicros, long nowNanos, boolean stored) {
+    long startPrepare(long aboveMicros, long timeMicros, long nowNanos, boolean conditional) {
         statistics.proposals.increment();
         prepareStartNanos = nowNanos;
-        long ageMicros = awaitedPromise.isNone() && lossCount == 0
-                ? 0
-                : (nowNanos - startNanos) / 1000 + (stored ? STORED_ATTEMPT_AGE_MICROS : 0);
-        return overtakingLeadMicros
-                + Math.max(
-                        aboveMicros + Versions.WRITE_STEP_MICROS + ageMicros / BALLOT_LEAD_DIVISOR,
-                        timeMicros + ageMicros / TIME_LEAD_DIVISOR);
+        long stepMicros = statistics.leadStepMicros;
+        long minMicros = conditional ? (Math.floorDiv(timeMicros, stepMicros) + 2) * stepMicros : timeMicros;
+        return Math.max(aboveMicros + Versions.WRITE_STEP_MICROS, minMicros)
+                + (nowNanos - startNanos) / 1000 / AGE_DIVISOR
+                + overtakingLeadMicros;
     }
 
     void finishPrepare(long nowNanos) {

@@ -57,7 +57,7 @@ public final class Coordinator implements KeyValueService {
                                 "reports_ignored",
                                 "Acknowledged reports that were older than the record of their key."),
                 new QueryResult(),
-                new Contention.Statistics(environment),
+                new Contention.Statistics(environment, context.settings()),
                 new ReservationReader(this));
         queue = new KeyQueue(operations, environment.random().nextLong(), timeoutNanos);
     }

@@ -3,8 +3,10 @@ package dev.tessaline.core.replication;
 import dev.tessaline.core.store.RecordBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -208,9 +210,17 @@ final class KeyQueue {
             }
         }
 
-        /** Fails every request after a store was sent. */
+        /** Fails the writes after a store was sent, and the reads that must precede one. The others join the next batch. */
         void failAfterStore() {
-            refuseRequests(request -> request.isRead() ? noQuorum : uncertain);
+            Set<KeyRequest> trailingReads = new HashSet<>();
+            for (KeyRequest request = first; request != null; request = request.next) {
+                if (request.isRead()) {
+                    trailingReads.add(request);
+                } else {
+                    trailingReads.clear();
+                }
+            }
+            refuseRequests(request -> trailingReads.contains(request) ? null : request.isRead() ? noQuorum : uncertain);
         }
 
         /** Fails the requests whose time is up. Nothing was stored, so the others join the next batch. */

@@ -46,7 +46,7 @@ final class ProposalOperation extends Operation {
         peerTimeMillis = predecessor.peerTimeMillis;
         reports = batch.getFirst().isReport();
         queriesValue = batch.getFirst().needsValue();
-        contention = new Contention(context.contention(), rounds.getTimeNanos());
+        contention = new Contention(context.contention(), batch.getFirst().queuedNanos);
     }
 
     /** Continues a batch whose blind store has missed its votes. The record of {@code firstWrite} has that version. */
@@ -85,8 +85,9 @@ final class ProposalOperation extends Operation {
             finishWithoutChange(result, evaluation);
             return;
         }
-        Duration delay = open && !highestPromise.equals(ballot)
-                ? contention.getYieldDelay(highestPromise, rounds, getQueryDeadlineNanos())
+        boolean accepting = result.hasPartialProposal() && !context.versions().isOwnBallot(result.getPromise());
+        Duration delay = (open ? !context.versions().isOwnBallot(highestPromise) : accepting)
+                ? contention.getYieldDelay(highestPromise, open, rounds, getQueryDeadlineNanos())
                 : null;
         if (delay != null) {
             rounds.getLoop().schedule(delay, this::repeatQuery);
@@ -127,8 +128,11 @@ final class ProposalOperation extends Operation {
         // A ballot at cluster time would outbid the next of a series of late reports, and so on forever.
         long timeMicros = reports ? Long.MIN_VALUE : now.earliestMicros();
         ballot = context.versions()
-                .createBallot(
-                        contention.startPrepare(aboveMicros, timeMicros, rounds.getTimeNanos(), !attempts.isEmpty()));
+                .createBallot(contention.startPrepare(
+                        aboveMicros,
+                        timeMicros,
+                        rounds.getTimeNanos(),
+                        evaluation.hasChange() && !reports && !startsWithSet()));
         raiseHighestPromise(ballot);
 
         new PrepareRound(this, ballot, result).start();
@@ -163,7 +167,7 @@ final class ProposalOperation extends Operation {
 
     private void startAccept(QueryResult result, Evaluation evaluation) {
         if (evaluation.hasChange() && !reports) {
-            attempts.addAccept(ballot, evaluation, getFirstUnanswered().getKind() == KeyRequest.Kind.SET);
+            attempts.addAccept(ballot, evaluation, startsWithSet());
         }
         outcome = evaluation;
         var record = new RecordBuffer();
@@ -227,9 +231,8 @@ final class ProposalOperation extends Operation {
             batch.failAfterStore();
             return null;
         }
-        if (result.isSettled() && attempts.areBelow(result.getLatest().getVersion())) {
-            // Every later record descends from this one or from a later blind write, so the attempts are void.
-            attempts.clear();
+        // Every later record descends from a settled one, or from a later blind write.
+        if (result.isSettled() && attempts.dropIfBelow(result.getLatest().getVersion())) {
             firstUnanswered = null;
         }
         if (getFirstUnanswered().needsValue() && state.hasValue() && !result.includesValue()) {
@@ -251,6 +254,10 @@ final class ProposalOperation extends Operation {
     private void queryValue() {
         queriesValue = true;
         repeatQuery();
+    }
+
+    private boolean startsWithSet() {
+        return getFirstUnanswered().getKind() == KeyRequest.Kind.SET;
     }
 
     private KeyRequest getFirstUnanswered() {

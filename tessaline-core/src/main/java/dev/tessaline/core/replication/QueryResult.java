@@ -17,7 +17,7 @@ final class QueryResult {
     private long highestReplicatedRound;
     private long purgedRound;
     private boolean storedByQuorum;
-    private boolean unconfirmedReport;
+    private boolean partial;
     private boolean valueIncluded;
     private long fenceMicros;
     private RangeDescriptor descriptor = RangeDescriptor.UNKNOWN;
@@ -43,7 +43,7 @@ final class QueryResult {
         latest = secondLater ? secondRecord : firstRecord;
         valueIncluded = includesValue;
         fenceMicros = highestFenceMicros;
-        unconfirmedReport = !equal && latest.getVersion().isReport();
+        partial = !equal;
         descriptor = quorum.descriptor();
         highestReplicatedRound = Math.max(first.replicatedRound(), second.replicatedRound());
         purgedRound = Math.max(first.purgedRound(), second.purgedRound());
@@ -65,7 +65,7 @@ final class QueryResult {
         copy.highestReplicatedRound = highestReplicatedRound;
         copy.purgedRound = purgedRound;
         copy.storedByQuorum = storedByQuorum;
-        copy.unconfirmedReport = unconfirmedReport;
+        copy.partial = partial;
         copy.valueIncluded = valueIncluded;
         copy.fenceMicros = fenceMicros;
         copy.descriptor = descriptor;
@@ -118,24 +118,29 @@ final class QueryResult {
         return storedByQuorum;
     }
 
-    /** Returns whether the replies also prove that every later proposal sees the latest record or a later one. */
-    boolean isSettled() {
-        return storedByQuorum && !hasOpenPromise();
-    }
-
     /**
      * Returns whether the latest record has the version of a report, and only one vote had it. A report is stored
      * without a query, so a replica that lacks an acknowledged write can hold an older report that was sent after it.
      * The key never has that value, and the other reply may be too early to show it.
      */
     boolean isUnconfirmedReport() {
-        return unconfirmedReport;
+        return partial && latest.getVersion().isReport();
+    }
+
+    /** Returns whether the replies prove that every later proposal sees the latest record or a later one. */
+    boolean isSettled() {
+        return storedByQuorum && !hasOpenPromise();
+    }
+
+    /** Returns whether the latest record is that of a proposal, and only one vote had it. */
+    boolean hasPartialProposal() {
+        return partial && latest.getExtension().history() != null;
     }
 
     /** Notes that a store of the latest record has had its votes. */
     void markStoredByQuorum() {
         storedByQuorum = true;
-        unconfirmedReport = false;
+        partial = false;
     }
 
     /** Returns the highest {@link ReservationFence} of the replies. */

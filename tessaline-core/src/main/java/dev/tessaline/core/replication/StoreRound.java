@@ -131,7 +131,8 @@ final class StoreRound extends Round {
             return true;
         }
         int refusalCount = replySet.countRefusals(ReplyStatus.OUTBID);
-        if (!kind.hasNewVersion()) {
+        // A blind write that a purge has overtaken could only end UNCERTAIN.
+        if (kind != Kind.WRITE) {
             refusalCount += replySet.countRefusals(ReplyStatus.BELOW_PURGED_ROUND)
                     + replySet.countRefusals(ReplyStatus.DEADLINE_PASSED);
         }

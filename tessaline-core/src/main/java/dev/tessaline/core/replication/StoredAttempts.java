@@ -4,7 +4,9 @@ import dev.tessaline.core.store.ChangeHistory;
 import dev.tessaline.core.store.RequestId;
 import dev.tessaline.core.store.Version;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,12 @@ final class StoredAttempts {
     /** In ascending order. */
     private final List<Attempt> attempts = new ArrayList<>();
 
+    /**
+     * The verdict on each change that has been seen since the first attempt, by its ballot. A ballot has one line of
+     * ancestors, so a later history that shares a change inherits its verdict, however many changes have followed.
+     */
+    private final Map<Version, Verdict> verdicts = new HashMap<>();
+
     private @Nullable Version firstAccept;
 
     /** Whether no result depends on the base, so that the batch can be linearized just before any later blind write. */
@@ -44,51 +52,66 @@ final class StoredAttempts {
         independentOfBase |= startsWithSet;
         firstAccept = firstAccept == null ? ballot : firstAccept;
         attempts.add(new Attempt(ballot, evaluation));
+        verdicts.put(ballot, new Applied(evaluation));
     }
 
     boolean isEmpty() {
         return attempts.isEmpty();
     }
 
-    /** Returns whether there are attempts, and a record of {@code version} supersedes all of them. */
-    boolean areBelow(Version version) {
-        return !attempts.isEmpty() && version.withoutFlags().compareTo(attempts.getLast().version) > 0;
-    }
-
-    void clear() {
+    /** Forgets the attempts if a settled record of {@code version} supersedes all of them, and returns whether it did. */
+    boolean dropIfBelow(Version version) {
+        if (attempts.isEmpty() || version.withoutFlags().compareTo(attempts.getLast().version) <= 0) {
+            return false;
+        }
         attempts.clear();
+        verdicts.clear();
         firstAccept = null;
         independentOfBase = false;
+        return true;
     }
 
     /** Judges the batch of {@code first} by {@code state}. A request id also covers the attempts of other coordinators. */
     Verdict judgeRequests(KeyRequest first, KeyState state) {
-        ChangeHistory history = state.getHistory();
-        for (Attempt attempt : attempts) {
-            if (history.changes().stream().anyMatch(change -> change.ballot().equals(attempt.version))) {
-                return new Applied(attempt.evaluation);
-            }
-        }
         RequestId requestId = first.getRequestId();
-        if (requestId != null && first.checksRequestId()) {
-            return new NotApplied();
-        }
-        if (requestId != null) {
-            OptionalLong reply = state.findReply(requestId);
-            if (reply.isPresent()) {
-                return new Applied(Evaluation.ofRecordedReply(reply.getAsLong(), state));
-            }
-            return state.mayHideRequest(requestId) ? new Unknown() : new NotApplied();
-        }
         if (attempts.isEmpty()) {
-            return new NotApplied();
+            return requestId == null || first.checksRequestId() ? new NotApplied() : judgeRequestId(requestId, state);
         }
+        ChangeHistory history = state.getHistory();
+        List<Version> ballots =
+                history.changes().stream().map(ChangeHistory.Change::ballot).toList();
+        int knownIndex = 0;
+        while (knownIndex < ballots.size() && !verdicts.containsKey(ballots.get(knownIndex))) {
+            knownIndex++;
+        }
+        Verdict verdict = verdicts.get(knownIndex < ballots.size() ? ballots.get(knownIndex) : history.coveredAbove());
+        if (requestId != null && !(verdict instanceof Applied)) {
+            return first.checksRequestId() ? new NotApplied() : judgeRequestId(requestId, state);
+        }
+        if (verdict == null) {
+            verdict = judgeUnrelatedHistory(history, state.getPurgedRound());
+        }
+        for (Version ballot : ballots.subList(0, knownIndex)) {
+            verdicts.put(ballot, verdict);
+        }
+        return verdict;
+    }
+
+    private static Verdict judgeRequestId(RequestId requestId, KeyState state) {
+        OptionalLong reply = state.findReply(requestId);
+        if (reply.isPresent()) {
+            return new Applied(Evaluation.ofRecordedReply(reply.getAsLong(), state));
+        }
+        return state.mayHideRequest(requestId) ? new Unknown() : new NotApplied();
+    }
+
+    /** Judges a history that has none of the changes in {@link #verdicts}. */
+    private Verdict judgeUnrelatedHistory(ChangeHistory history, long purgedRound) {
         Attempt earliest = attempts.getFirst();
         if (independentOfBase && history.root().compareTo(earliest.version) >= 0) {
             return new Applied(earliest.evaluation);
         }
         boolean evicted = firstAccept != null && history.coveredAbove().compareTo(firstAccept) >= 0;
-        boolean purged = state.getPurgedRound() >= earliest.version.timestampMicros();
-        return evicted || purged ? new Unknown() : new NotApplied();
+        return evicted || purgedRound >= earliest.version.timestampMicros() ? new Unknown() : new NotApplied();
     }
 }

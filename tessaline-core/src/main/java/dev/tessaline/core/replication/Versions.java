@@ -27,12 +27,18 @@ public final class Versions {
     public static final long WRITE_STEP_MICROS = 3;
 
     private static final long MICROS_PER_MILLI = 1000;
+
+    /** The bits of the counter that a write id keeps. */
+    private static final long COUNTER_MASK = (1L << 47) - 1;
+
     private static final Hasher64 HASHER = Hashing.xxh3_64();
 
+    private final long firstWriteId;
     private long nextWriteId;
 
     Versions(Environment environment) {
-        this.nextWriteId = environment.random().nextLong();
+        firstWriteId = environment.random().nextLong();
+        nextWriteId = firstWriteId;
     }
 
     /** Returns a version that depends only on the client's arguments, so that a repeated report has the same one. */
@@ -87,6 +93,11 @@ public final class Versions {
 
     Version createBallot(long timestampMicros) {
         return new Version(timestampMicros, createWriteId(WriteKind.PLAIN));
+    }
+
+    /** Returns whether this instance has probably created {@code ballot}. */
+    boolean isOwnBallot(Version ballot) {
+        return (((ballot.writeId() >> 1) - firstWriteId) & COUNTER_MASK) < nextWriteId - firstWriteId;
     }
 
     private long createWriteId(WriteKind kind) {

@@ -8,13 +8,13 @@ import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.RequestException;
-import dev.tessaline.core.replication.Versions;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.replication.context.ReplicationSettings;
 import dev.tessaline.core.replication.protocol.RequestBatch;
 import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.simulator.client.SimulatedCall;
@@ -30,7 +30,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,7 +40,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class FutureTimestampTest {
     private static final Key KEY = Key.of("vehicle");
     private static final Duration YEAR = Duration.ofDays(365);
-    private static final int DATE_KEY_TYPE = 2;
 
     private SimulatedCluster cluster = SimulatedCluster.create(1, 3);
 
@@ -103,11 +101,11 @@ class FutureTimestampTest {
     }
 
     @Test
-    void aDateSaysNothingAboutAWriteUnderTheNextWrongClocks() {
+    void aResetSaysNothingAboutAWriteUnderTheNextWrongClocks() {
         setClockSkews(YEAR);
         runWrite("SET");
         setClockSkews(Duration.ZERO);
-        runWrite("SET");
+        resetKey();
         long eventTimeMillis = getTrueTimeMillis() + 10;
         setClockSkews(YEAR);
         runWrite("DEL");
@@ -167,6 +165,7 @@ class FutureTimestampTest {
         setClockSkews(YEAR);
         runWrite("SET");
         setClockSkews(Duration.ZERO);
+        resetKey();
         cluster.runFor(Duration.ofSeconds(30));
         long beforeMillis = getTrueTimeMillis() - 3000;
         runWrite(command);
@@ -185,13 +184,13 @@ class FutureTimestampTest {
     }
 
     @Test
-    void theDateOfAKeyWithoutReportsIsPurgedWithItsTombstone() {
+    void aKeyWithoutReportsLeavesNothingOnceItsTimestampHasPassed() {
         Duration skew = Duration.ofMinutes(6);
         setClockSkews(skew);
         runWrite("SET");
         setClockSkews(Duration.ZERO);
         runWrite("DEL");
-        assertThat(cluster.getNode("a1").getDisk().getImage().getRecords()).hasSize(2);
+        assertThat(cluster.getNode("a1").getDisk().getImage().getRecords()).hasSize(1);
 
         setClockSkews(skew);
         cluster.runFor(Duration.ofMinutes(3));
@@ -255,7 +254,8 @@ class FutureTimestampTest {
         long eventTimeMillis = getTrueTimeMillis();
         writeWhileClocksAreAhead("DEL");
         restoreReport(eventTimeMillis - 1000, "restored");
-
+        assertReportIsRefused("b1", eventTimeMillis);
+        resetKey();
         sendReport(eventTimeMillis, "late");
 
         assertThat(readValue()).hasValue("restored");
@@ -448,9 +448,6 @@ class FutureTimestampTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "While the clocks are behind, a key with a restored report equals one that was reset",
-            withExceptions = AssertionError.class)
     void aDeletedReportReplacesNoRestoredOneWhileAllClocksAreBehind() {
         long eventTimeMillis = getTrueTimeMillis() - 420_000;
         sendReport(eventTimeMillis, "deleted");
@@ -544,11 +541,13 @@ class FutureTimestampTest {
         runWrite("SET");
         long eventTimeMillis = getTrueTimeMillis() + 60_000;
         var report = new EventTimeWrite(eventTimeMillis, "later".getBytes(StandardCharsets.UTF_8));
-        NetworkRule heldQueries = holdHiddenKeyRequests("c1", RequestBatch.QUERY_TYPE, DATE_KEY_TYPE);
+        NetworkRule heldQueries = cluster.getNetwork()
+                .hold(packet -> packet.type() == RequestBatch.QUERY_TYPE
+                        && packet.source().equals(cluster.getNode("c1").getHost()));
         List<WriteResult> results = new ArrayList<>();
         this.<WriteResult>startRequest(
                 "c1", (service, call) -> service.setNewer(KEY, report, call), Callback.of(results::add, _ -> {}));
-        cluster.runUntil("the date is being read", () -> heldQueries.getMatchCount() > 0);
+        cluster.runUntil("the floor is being read", () -> heldQueries.getMatchCount() > 0);
         runWrite("DEL");
         sendReport(eventTimeMillis - 1, "earlier");
 
@@ -559,38 +558,51 @@ class FutureTimestampTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A report's date and its record are two stores, and another report can read the date in between",
-            withExceptions = AssertionError.class)
     void anEarlierReportPassesNoDeleteThatHasReplacedAConcurrentReport() {
         writeWhileClocksAreAheadAndReset("SETNEWER");
+        for (int delayMicros = 0; delayMicros < 20_000; delayMicros += 500) {
+            long eventTimeMillis = getTrueTimeMillis() + 60_000;
+            List<WriteResult> results = new ArrayList<>();
+            var report = new EventTimeWrite(eventTimeMillis, "later".getBytes(StandardCharsets.UTF_8));
+            this.<WriteResult>startRequest(
+                    "c1", (service, call) -> service.setNewer(KEY, report, call), Callback.of(results::add, _ -> {}));
+            cluster.runFor(Duration.ofNanos(1000L * delayMicros));
+
+            runWrite("DEL");
+            sendReport(eventTimeMillis - 1, "earlier");
+            cluster.runUntil("the report has succeeded", () -> !results.isEmpty());
+
+            assertThat(readValue()).as("delayMicros=%d", delayMicros).isIn(Optional.empty(), Optional.of("later"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4, 60})
+    void aResetKeepsTheValueAndAdmitsTheReportsThatFollowIt(int aheadMinutes) {
+        setClockSkews(Duration.ofMinutes(aheadMinutes));
         runWrite("SET");
-        sendReport(getTrueTimeMillis() + 10, "initial");
-        long eventTimeMillis = getTrueTimeMillis() + 60_000;
-        NetworkRule heldDelete = holdStores("a1");
-        cluster.getNode("a1").getDisk().setLatency(Duration.ofMillis(50));
-        NetworkRule heldDate = holdHiddenKeyRequests("c1", RequestBatch.STORE_TYPE, DATE_KEY_TYPE);
-        // Neither does the local replica of c1 show the date.
-        cluster.getNetwork()
-                .drop(packet -> packet.type() == RequestBatch.QUERY_TYPE
-                        && packet.source().equals(cluster.getNode("b1").getHost())
-                        && packet.destination().equals(cluster.getNode("c1").getHost()));
-        List<WriteResult> results = new ArrayList<>();
-        this.<WriteResult>startRequest(
-                "a1", (service, call) -> service.delete(KEY, call), Callback.of(results::add, _ -> {}));
-        cluster.runUntil("the DEL has queried", () -> heldDelete.getMatchCount() > 0);
-        var report = new EventTimeWrite(eventTimeMillis, "later".getBytes(StandardCharsets.UTF_8));
-        this.<WriteResult>startRequest(
-                "c1", (service, call) -> service.setNewer(KEY, report, call), Callback.of(results::add, _ -> {}));
-        cluster.runUntil("the report is stored", () -> heldDate.getMatchCount() > 0);
-        heldDelete.release();
-        cluster.runUntil("the DEL has succeeded", () -> results.size() == 1);
+        setClockSkews(Duration.ZERO);
+        long beforeMillis = getTrueTimeMillis() - 10;
 
-        sendReport(eventTimeMillis - 1, "earlier");
-        heldDate.release();
-        cluster.runUntil("the report has succeeded", () -> results.size() == 2);
+        resetKey();
 
-        assertThat(readValue()).isIn(Optional.empty(), Optional.of("later"));
+        sendReport(beforeMillis, "before");
+        assertThat(readValue()).hasValue("set");
+        sendReport(getTrueTimeMillis(), "after");
+        assertThat(readValue()).hasValue("after");
+    }
+
+    @Test
+    void aResetLeavesTheFloorOfAValidReportThatIsAhead() {
+        long eventTimeMillis = getTrueTimeMillis() + 240_000;
+        sendReport(eventTimeMillis, "ahead");
+        runWrite("DEL");
+
+        assertThat(this.<Boolean>sendRequest("a1", (service, call) -> service.resetEventTime(KEY, call)))
+                .isFalse();
+
+        sendReport(eventTimeMillis, "ahead");
+        assertThat(readValue()).isEmpty();
     }
 
     @Test
@@ -611,7 +623,7 @@ class FutureTimestampTest {
 
         runWrite("SET");
 
-        assertThat(readRecord().orElseThrow().version().timestampMicros() / 1000)
+        assertThat(readRecord().orElseThrow().getWriteInfo().getFloorMillis())
                 .isBetween(beforeMillis, getTrueTimeMillis() + 10);
         sendReport(beforeMillis, "before");
         assertThat(readValue()).hasValue("set");
@@ -631,9 +643,6 @@ class FutureTimestampTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Replicas accept the report without a query, so it stores no date",
-            withExceptions = AssertionError.class)
     void aRepeatedFirstReportChangesNothingAfterAConcurrentDeleteThatHasSeenAnUnfinishedPurgeUnderWrongClocks() {
         stallPurgeWhileClocksAreAhead();
         assertRepetitionChangesNothingAfterConcurrentDelete();
@@ -750,7 +759,7 @@ class FutureTimestampTest {
         runWrite("SET");
         setClockSkews(Duration.ZERO);
 
-        assertReportIsRefusedUntilTheTimestamp();
+        assertReportIsRefused("b1", getTrueTimeMillis() + 10);
 
         assertThat(readValue()).hasValue("set");
         cluster.runFor(Duration.ofMinutes(4));
@@ -772,26 +781,28 @@ class FutureTimestampTest {
             } else {
                 runWrite(command);
             }
-            assertReportIsRefusedUntilTheTimestamp();
+            assertReportIsRefused("b1", getTrueTimeMillis() + 10);
         }
     }
 
     @Test
-    void aWriteAboveAPurgeThatIsShortlyAheadCausesTheRefusal() {
+    void aWriteAboveAPurgeThatIsShortlyAheadCausesNoRefusal() {
         sendReport(getTrueTimeMillis() - 1000, "initial");
         setClockSkews(Duration.ofMinutes(4));
         cluster.delete("a1", "{vehicle}other");
         cluster.getLiveness().awaitTombstonesPurged();
         setClockSkews(Duration.ZERO);
-
         runWrite("SET");
 
-        assertReportIsRefusedUntilTheTimestamp();
+        sendReport(getTrueTimeMillis() - 100, "before");
+        assertThat(readValue()).hasValue("set");
+        sendReport(getTrueTimeMillis() + 10, "after");
+        assertThat(readValue()).hasValue("after");
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aResetKeyRefusesLaterReportsOnceItsTimestampIsNear(boolean hasLaterReport) {
+    void aResetLastsOnceTheFormerTimestampIsNear(boolean hasLaterReport) {
         sendReport(getTrueTimeMillis() - 1000, "initial");
         setClockSkews(Duration.ofMinutes(6));
         runWrite("SET");
@@ -804,10 +815,10 @@ class FutureTimestampTest {
         }
         cluster.runFor(Duration.ofMinutes(1));
 
-        assertReportIsRefusedUntilTheTimestamp();
         sendReport(earlierMillis, "ignored");
-
         assertThat(readValue()).hasValue(hasLaterReport ? "reset" : "set");
+        sendReport(getTrueTimeMillis(), "after");
+        assertThat(readValue()).hasValue("after");
     }
 
     @ParameterizedTest
@@ -869,7 +880,7 @@ class FutureTimestampTest {
             runWrite("SET");
 
             assertThat(readRecord().orElseThrow().version().timestampMicros() % 1000)
-                    .isGreaterThan(10 * Versions.WRITE_STEP_MICROS);
+                    .isGreaterThan(Version.MAX_REPORT_OFFSET_MICROS);
         }
     }
 
@@ -898,15 +909,7 @@ class FutureTimestampTest {
         return outcomes.getFirst();
     }
 
-    private void assertReportIsRefusedUntilTheTimestamp() {
-        assertReportIsRefused("b1", getTrueTimeMillis() + 10, "until cluster time has reached");
-    }
-
     private void assertReportIsRefused(String name, long eventTimeMillis) {
-        assertReportIsRefused(name, eventTimeMillis, "RESTOREREPORT");
-    }
-
-    private void assertReportIsRefused(String name, long eventTimeMillis, String remedy) {
         var report = new EventTimeWrite(eventTimeMillis, "refused".getBytes(StandardCharsets.UTF_8));
         List<Object> outcomes = new ArrayList<>();
         this.<WriteResult>startRequest(
@@ -917,18 +920,8 @@ class FutureTimestampTest {
 
         assertThat(outcomes.getFirst()).isInstanceOfSatisfying(RequestException.class, refusal -> {
             assertThat(refusal.getKind()).isEqualTo(RequestException.Kind.ERR);
-            assertThat(refusal).hasMessageContaining(remedy);
+            assertThat(refusal).hasMessageContaining("RESETEVENTTIME");
         });
-    }
-
-    private NetworkRule holdHiddenKeyRequests(String name, int messageType, int keyType) {
-        Pattern hiddenKey = Pattern.compile("tessaline-reservation\\{..}\\x0" + keyType, Pattern.DOTALL);
-        return cluster.getNetwork()
-                .hold(packet -> packet.source().equals(cluster.getNode(name).getHost())
-                        && packet.type() == messageType
-                        && hiddenKey
-                                .matcher(new String(packet.payload(), StandardCharsets.ISO_8859_1))
-                                .find());
     }
 
     private NetworkRule holdStores(String name) {
@@ -956,8 +949,8 @@ class FutureTimestampTest {
     }
 
     private void resetKey() {
-        runWrite("DEL");
-        restoreReport(0, "reset");
+        assertThat(this.<Boolean>sendRequest("a1", (service, call) -> service.resetEventTime(KEY, call)))
+                .isTrue();
         cluster.runFor(Duration.ofSeconds(1));
     }
 

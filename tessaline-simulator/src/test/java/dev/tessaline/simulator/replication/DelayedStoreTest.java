@@ -6,7 +6,6 @@ import dev.tessaline.simulator.environment.NetworkRule;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What can change between the query of an operation and its store. */
 class DelayedStoreTest extends CoordinatorFixture {
@@ -28,7 +27,6 @@ class DelayedStoreTest extends CoordinatorFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "An atomic count needs consensus", withExceptions = AssertionError.class)
     void onlyOneOfTwoConcurrentDeletesFindsTheValue() {
         cluster.awaitResult(first.set(KEY, "value"));
         NetworkRule stores = network.hold(packet -> packet.type() == STORE_TYPE);

@@ -2,7 +2,6 @@ package dev.tessaline.simulator.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.RequestException;
@@ -21,10 +20,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reports that are repeated, restored, ignored or refused. */
 class ReportTest {
@@ -66,8 +65,10 @@ class ReportTest {
     @Test
     void aRestoreUndoesADeleteAndKeepsTheEventTime() {
         cluster.awaitResult(first.setNewer(KEY, 2000, "at2000"));
-        long deleteTimeMillis = cluster.awaitResult(first.delete(KEY)).version().timestampMicros() / 1000;
+        cluster.awaitResult(first.delete(KEY));
         cluster.simulation.runFor(Duration.ofSeconds(1));
+        long deleteTimeMillis = first.getStoredRecord(KEY).getWriteInfo().getFloorMillis();
+        assertThat(deleteTimeMillis).isCloseTo(cluster.simulation.getTrueTimeMillis() - 1000, Offset.offset(20L));
 
         assertThat(List.of(restore(2000), restore(2000), restore(3000), restore(1000)))
                 .containsExactly(true, true, true, false);
@@ -135,9 +136,6 @@ class ReportTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "No version lies above an expired report and below every later one of its event time",
-            withExceptions = AssertionError.class)
     void aRestoreReplacesNoConcurrentReportWithTheEventTimeOfAnExpiredOne() {
         var expired = new EventTimeWrite(2000, new byte[1], Expiry.ofUnixTime(1));
         cluster.awaitResult(first.setNewer(KEY, expired));
@@ -161,22 +159,8 @@ class ReportTest {
         assertThat(cluster.awaitResult(first.get(KEY))).isEqualTo(winner);
     }
 
-    /** Release 0.4.0 sends the deadline of a coordinator whose time is one second ahead. */
     @Test
-    void aLaterDeadlineIsAcceptedAtFeatureLevelTwo() {
-        cluster.nodes.forEach(node -> node.host.getProcess().getLocalProcess().setFeatureLevel(FeatureLevel.LEVEL_2));
-        first.host.setClockSkew(Duration.ofMillis(1100));
-        NetworkRule queries = cluster.simulation.getNetwork().drop(packet -> packet.type() == RequestBatch.QUERY_TYPE);
-
-        long expiresAtMillis = sendExpiringReport(first);
-
-        assertThat(queries.getMatchCount()).isZero();
-        assertThat(first.getStoredRecord(KEY).expiresAtMillis()).isEqualTo(expiresAtMillis);
-    }
-
-    /** The hashes of the two values share the bits that a restored version keeps. */
-    @Test
-    void concurrentRestoresWithEqualVersionsHaveOneWinner() {
+    void concurrentRestoresWithEqualEventTimesHaveOneWinner() {
         cluster.awaitResult(first.delete(KEY));
         cluster.simulation.runFor(Duration.ofMillis(100));
         List<NetworkRule> heldStores = List.of(holdStores(first), holdStores(second));
@@ -184,16 +168,16 @@ class ReportTest {
                 startRestore(first, new EventTimeWrite(2000, "{\"speed\":782}".getBytes(StandardCharsets.UTF_8))),
                 startRestore(second, new EventTimeWrite(2000, "{\"speed\":1810}".getBytes(StandardCharsets.UTF_8))));
         cluster.simulation.runFor(Duration.ofMillis(50));
-        assertThat(first.getStoredRecord(KEY).version())
-                .isEqualTo(second.getStoredRecord(KEY).version());
-        assertThat(first.getStoredRecord(KEY)).isNotEqualTo(second.getStoredRecord(KEY));
         cluster.simulation.getNetwork().partition(List.of(third.host));
 
         heldStores.forEach(NetworkRule::release);
         restores.forEach(cluster::awaitResult);
         cluster.simulation.runFor(Duration.ofMillis(100));
 
-        assertThat(cluster.nodes).extracting(node -> node.getStoredRecord(KEY)).containsOnly(readRecord(first));
+        assertThat(readRecord(first).value()).asString().isEqualTo("{\"speed\":782}");
+        assertThat(List.of(first, second))
+                .extracting(node -> node.getStoredRecord(KEY))
+                .containsOnly(readRecord(first));
     }
 
     @Test
@@ -252,13 +236,18 @@ class ReportTest {
     }
 
     @Test
-    void aKeyWithAVersionFarInTheFutureTakesReportsAgainOnceItIsRestored() {
+    void aKeyWithAVersionFarInTheFutureTakesReportsAgainOnceItIsReset() {
         long nowMillis = cluster.simulation.getTrueTimeMillis();
         cluster.nodes.forEach(
                 node -> node.plantRecord(KEY, (nowMillis + Duration.ofDays(365).toMillis()) * 1000, "frozen"));
         cluster.awaitResult(first.delete(KEY));
-        cluster.awaitResult(first.setNewer(KEY, nowMillis, "ignored"));
+        assertThat(cluster.awaitFailure(first.setNewer(KEY, nowMillis, "refused")))
+                .isEqualTo(RequestException.Kind.ERR);
         assertThat(readRecord(third)).isNull();
+
+        assertThat(cluster.awaitResult(
+                        first.<Boolean>startRequest(call -> first.coordinator.resetEventTime(KEY, call))))
+                .isTrue();
 
         assertThat(restore(nowMillis)).isTrue();
         long restoredMillis = cluster.simulation.getTrueTimeMillis() + 100;

@@ -101,6 +101,7 @@ final class StaticCluster {
         final Member member;
         final Coordinator coordinator;
         final LoadFence loadFence = new LoadFence();
+        final ReservationFence reservationFence;
         /** Decides each reservation of room for a value above 1 KiB. */
         Consumer<Completion> reservationHandler = completion -> completion.onComplete(null);
 
@@ -121,6 +122,7 @@ final class StaticCluster {
             process.getLocalProcess().setIdentity(1, member.id(), 1);
             SimulatedLoop loop = process.getDataLoops().getFirst();
             environment = loop.environment();
+            reservationFence = new ReservationFence(process.getMetadataStore());
             var context = new ReplicationContext(
                     ReplicationSettings.DEFAULT,
                     process.getLocalProcess(),
@@ -129,7 +131,7 @@ final class StaticCluster {
                     ranges,
                     this,
                     loadFence,
-                    new ReservationFence(process.getMetadataStore()),
+                    reservationFence,
                     new RequestHealth());
             var replica = new Replica(context, environment, loop.dispatcher(), loop.store());
             coordinator = new Coordinator(context, environment, loop.transport(), loop.dispatcher(), replica);

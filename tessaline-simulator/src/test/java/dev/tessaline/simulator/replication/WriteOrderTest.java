@@ -77,12 +77,23 @@ class WriteOrderTest extends CoordinatorFixture {
     }
 
     @Test
-    void anOutdatedReportBelowThePurgedRoundNeedsNoQuery() {
+    void anOutdatedReportBelowThePurgedRoundNeedsNoQueryIfItsKeyHasAReportHistory() {
+        cluster.awaitResult(first.setNewer(KEY, 1000, "first"));
         cluster.awaitResult(first.set(KEY, "value"));
         raisePurgeFence(SimulatedHost.START_WALL_TIME_MICROS);
         network.drop(packet -> packet.type() == QUERY_TYPE);
 
         assertThat(cluster.awaitResult(first.setNewer(KEY, 2000, "outdated"))).isNotNull();
+    }
+
+    @Test
+    void anOutdatedReportBelowThePurgedRoundIsIgnoredByAKeyWithoutOne() {
+        cluster.awaitResult(first.set(KEY, "value"));
+        raisePurgeFence(SimulatedHost.START_WALL_TIME_MICROS);
+
+        cluster.awaitResult(first.setNewer(KEY, 2000, "outdated"));
+
+        assertThat(cluster.awaitResult(second.get(KEY))).isEqualTo("value");
     }
 
     @Test

@@ -54,12 +54,12 @@ public final class QuorumRule {
             ProcessRef pending = entry.pending();
             if (pending == null || !isDeparted.test(entry.owner())) {
                 replicaCount++;
-                holderCount += isSuccess(findReply(replies, entry.owner())) ? 1 : 0;
+                holderCount += holdsStore(findReply(replies, entry.owner())) ? 1 : 0;
             }
             if (pending != null && !isDeparted.test(pending.node())) {
                 ReplicaReply reply = findReply(replies, pending.node());
                 replicaCount += reply != null && reply.refusesHandoff(entry) ? 0 : 1;
-                holderCount += isSuccess(reply) ? 1 : 0;
+                holderCount += holdsStore(reply) ? 1 : 0;
             }
         }
         return holderCount * 2 > replicaCount;
@@ -107,8 +107,9 @@ public final class QuorumRule {
         return reply != null && reply.status().isSuccess() && reply.getEntry().equals(owner.getEntry());
     }
 
-    private static boolean isSuccess(@Nullable ReplicaReply reply) {
-        return reply != null && reply.status().isSuccess();
+    /** A node that denies its vote has the record on disk all the same, or a later one. */
+    private static boolean holdsStore(@Nullable ReplicaReply reply) {
+        return reply != null && (reply.status().isSuccess() || reply.status() == ReplyStatus.OUTBID);
     }
 
     private static @Nullable ReplicaReply findReply(List<ReplicaReply> replies, NodeId node) {

@@ -54,6 +54,7 @@ final class StoreServer {
 
         private boolean newReport;
         private boolean confirmation;
+        private long sourceReplicatedRound;
 
         /** The request of a prepare that is answered like a query. */
         private @Nullable ReplicaRequest prepare;
@@ -167,6 +168,7 @@ final class StoreServer {
             attempt.begin(request, context.ranges());
             attempt.newReport = request.isNewReport();
             attempt.confirmation = request.isConfirmation();
+            attempt.sourceReplicatedRound = request.getSourceReplicatedRound();
 
             attempt.status = attempt.state.acceptsStores() ? admitStore(request) : ReplyStatus.NOT_OWNER;
             if (copiesRecord && (attempt.status == ReplyStatus.STORED || keepsDuringCatchUp(request, attempt.state))) {
@@ -198,12 +200,16 @@ final class StoreServer {
                     && request.hasWrongExpiry(getAdvertisedTimeMillis())) {
                 return ReplyStatus.DEADLINE_PASSED;
             }
-            long purgedRound = context.purgeFence().getPurgedRound(request.getToken());
-            long timestampMicros =
-                    request.isPrepare() ? record.getPromise().timestampMicros() : record.getTimestampMicros();
-            return timestampMicros > purgedRound || request.getSourceReplicatedRound() >= purgedRound
+            return exceedsPurgedRound(record, request.getSourceReplicatedRound())
                     ? ReplyStatus.STORED
                     : ReplyStatus.BELOW_PURGED_ROUND;
+        }
+
+        private boolean exceedsPurgedRound(RecordBuffer record, long sourceReplicatedRound) {
+            long purgedRound = context.purgeFence().getPurgedRound(record.getToken());
+            long timestampMicros =
+                    record.isPlaceholder() ? record.getPromise().timestampMicros() : record.getTimestampMicros();
+            return timestampMicros > purgedRound || sourceReplicatedRound >= purgedRound;
         }
 
         private long getAdvertisedTimeMillis() {
@@ -273,6 +279,10 @@ final class StoreServer {
             header.copyKey(attempt.received);
             store.read(header, 0, deadlineNanos, failure -> {
                 present.copyRecord(header);
+                // No barrier waits for this read, so a purge may have erased the promise that denies the vote.
+                if (!exceedsPurgedRound(attempt.received, attempt.sourceReplicatedRound)) {
+                    attempt.status = ReplyStatus.BELOW_PURGED_ROUND;
+                }
                 replies.addReply(
                         attempt,
                         failure == null

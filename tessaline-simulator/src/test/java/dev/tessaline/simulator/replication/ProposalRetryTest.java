@@ -1,0 +1,230 @@
+package dev.tessaline.simulator.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.replication.KeyState;
+import dev.tessaline.core.replication.KeyUpdate;
+import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.core.replication.Revision;
+import dev.tessaline.core.replication.UpdateResult;
+import dev.tessaline.core.replication.UpdateTime;
+import dev.tessaline.core.replication.command.Increment;
+import dev.tessaline.core.store.ChangeHistory;
+import dev.tessaline.core.store.RequestId;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.simulator.environment.NetworkRule;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A store that has missed its votes takes effect at most once, and so does a resent request id. */
+class ProposalRetryTest extends ProposalFixture {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anIncrementCountsOnceWhetherARivalAdoptsItOrNot(boolean adopted) {
+        NetworkRule accepts = holdRecords(proposer, second, third);
+        var increment = startIncrement(proposer);
+        runFor(10);
+        NetworkRule rivalCut = network.drop(
+                packet -> packet.involvesHost(rival.host) && packet.involvesHost((adopted ? third : first).host));
+        long rivalResult = cluster.awaitResult(startIncrement(rival));
+        rivalCut.remove();
+
+        accepts.release();
+
+        assertThat(List.of(cluster.awaitResult(increment), rivalResult))
+                .isEqualTo(adopted ? List.of(1L, 2L) : List.of(2L, 1L));
+        assertThat(readValue()).isEqualTo("2");
+    }
+
+    @Test
+    void anIncrementIsUncertainOnceTheHistoryHasDroppedIt() {
+        NetworkRule accepts = holdRecords(proposer, second, third);
+        var increment = startIncrement(proposer);
+        runFor(10);
+        dropQueries(rival, third);
+        holdPrepares(rival, third);
+        for (int index = 0; index <= ChangeHistory.CAPACITY; index++) {
+            cluster.awaitResult(startIncrement(rival));
+        }
+
+        accepts.release();
+
+        assertThat(cluster.awaitFailure(increment)).isEqualTo(RequestException.Kind.UNCERTAIN);
+        assertThat(readValue()).isEqualTo("10");
+    }
+
+    @Test
+    void aBatchThatHasStoredIsNeitherSplitNorRefused() {
+        var _ = proposer.get(KEY);
+        NetworkRule accepts = holdRecords(proposer, second, third);
+        var earlier = proposer.<UpdateResult>startRequest(
+                Duration.ofMillis(1760), call -> proposer.coordinator.update(KEY, new Increment(1), call));
+        var later = startUpdate(proposer, new Increment(1));
+        runFor(20);
+        holdPrepares(rival, third);
+        dropQueries(rival, third);
+        assertThat(cluster.awaitResult(startIncrement(rival))).isEqualTo(3);
+        NetworkRule queries = network.drop(
+                packet -> packet.type() == QUERY_TYPE && packet.source().equals(proposer.host));
+        accepts.release();
+
+        assertThat(cluster.awaitFailure(earlier)).isEqualTo(RequestException.Kind.UNCERTAIN);
+        queries.remove();
+
+        assertThat(cluster.awaitFailure(later)).isEqualTo(RequestException.Kind.UNCERTAIN);
+        assertThat(readValue()).isEqualTo("3");
+    }
+
+    @Test
+    void aProposalThatHasOnlyPreparedIsRefused() {
+        holdPrepares(proposer, second, third);
+
+        assertThat(cluster.awaitFailure(startUpdate(proposer, new Increment(1))))
+                .isEqualTo(RequestException.Kind.NOQUORUM);
+
+        assertThat(readValue()).isEqualTo("0");
+    }
+
+    @Test
+    void aSetThatLosesItsVotesToAProposalFollowsIt() {
+        NetworkRule stores = holdRecords(rival, first, second, third);
+        var set = rival.set(KEY, "10");
+        var read = rival.get(KEY);
+        runFor(10);
+        assertThat(cluster.awaitResult(startIncrement(proposer))).isEqualTo(1);
+
+        stores.release();
+
+        cluster.awaitResult(set);
+        assertThat(cluster.awaitResult(read)).isEqualTo("10");
+        assertThat(readValue()).isEqualTo("10");
+    }
+
+    @Test
+    void aSetThatAProposalHasAdoptedIsNotRepeated() {
+        NetworkRule stores = holdRecords(rival, second, third);
+        var set = rival.set(KEY, "10");
+        runFor(120);
+        holdPrepares(proposer, third);
+        assertThat(cluster.awaitResult(startIncrement(proposer))).isEqualTo(11);
+
+        stores.release();
+
+        cluster.awaitResult(set);
+        assertThat(readValue()).isEqualTo("11");
+    }
+
+    @Test
+    void onlyOneOfTwoWaitingWritesPassesARevision() {
+        Revision revision = readRevision();
+        var _ = proposer.get(KEY);
+
+        var writes = List.of(
+                startUpdate(proposer, new RevisionWrite(revision, "one")),
+                startUpdate(proposer, new RevisionWrite(revision, "two")));
+
+        assertThat(writes)
+                .extracting(write -> cluster.awaitResult(write).number())
+                .containsExactly(1L, 0L);
+        assertThat(readValue()).isEqualTo("one");
+    }
+
+    @Test
+    void anExpiryEndsARevision() {
+        cluster.awaitResult(rival.set(KEY, "lock", cluster.simulation.getTrueTimeMillis() + 500));
+        Revision revision = readRevision();
+        runFor(1000);
+
+        assertThat(cluster.awaitResult(startUpdate(proposer, new RevisionWrite(revision, "renewed")))
+                        .number())
+                .isZero();
+
+        assertThat(readValue()).isNull();
+    }
+
+    @Test
+    void aResentRequestIdGetsItsFirstReply() {
+        var increment = new IdentifiedUpdate(createRequestId(), new Increment(1));
+        var _ = proposer.get(KEY);
+        var requests = List.of(
+                startUpdate(proposer, increment),
+                startUpdate(proposer, new Increment(10)),
+                startUpdate(proposer, increment));
+        assertThat(requests)
+                .extracting(request -> cluster.awaitResult(request).number())
+                .containsExactly(1L, 11L, 1L);
+
+        assertThat(cluster.awaitResult(startUpdate(rival, increment)).number()).isEqualTo(1);
+
+        assertThat(readValue()).isEqualTo("11");
+    }
+
+    @Test
+    void aResentRequestIdWhoseConditionFailedStaysWithoutEffect() {
+        KeyUpdate setIfAbsent = (state, time) -> state.hasValue()
+                ? UpdateResult.ofNoChange(0)
+                : UpdateResult.ofChange(state.withValue(toBytes("new"), VersionedValue.NO_EXPIRY, time), 1);
+        var update = new IdentifiedUpdate(createRequestId(), setIfAbsent);
+        assertThat(cluster.awaitResult(startUpdate(proposer, update)).number()).isZero();
+        cluster.awaitResult(rival.delete(KEY));
+
+        assertThat(cluster.awaitResult(startUpdate(proposer, update)).number()).isZero();
+
+        assertThat(readValue()).isNull();
+    }
+
+    @Test
+    void aRequestIdThatABlindWriteMayHideIsUncertainWithoutEffect() {
+        var increment = new IdentifiedUpdate(createRequestId(), new Increment(1));
+        cluster.awaitResult(startUpdate(proposer, increment));
+        runFor(100);
+        cluster.awaitResult(rival.set(KEY, "10"));
+
+        assertThat(cluster.awaitFailure(startUpdate(proposer, increment))).isEqualTo(RequestException.Kind.UNCERTAIN);
+
+        assertThat(readValue()).isEqualTo("10");
+    }
+
+    private RequestId createRequestId() {
+        return new RequestId(cluster.simulation.getTrueTimeMillis() * 1000, 42);
+    }
+
+    private Revision readRevision() {
+        byte[] encoded = cluster.awaitResult(startUpdate(
+                        reader,
+                        (state, _) -> UpdateResult.ofNoChange(0)
+                                .withValue(state.getRevision().toBytes())))
+                .value();
+        return Revision.decode(new WireReader(encoded));
+    }
+
+    private record RevisionWrite(Revision revision, String value) implements KeyUpdate {
+        @Override
+        public UpdateResult apply(KeyState state, UpdateTime time) {
+            return state.hasRevision(revision)
+                    ? UpdateResult.ofChange(state.withValue(toBytes(value), VersionedValue.NO_EXPIRY, time), 1)
+                    : UpdateResult.ofNoChange(0);
+        }
+
+        @Override
+        public boolean isExclusive() {
+            return true;
+        }
+    }
+
+    private record IdentifiedUpdate(RequestId requestId, KeyUpdate update) implements KeyUpdate {
+        @Override
+        public UpdateResult apply(KeyState state, UpdateTime time) {
+            return update.apply(state, time);
+        }
+
+        @Override
+        public RequestId getRequestId() {
+            return requestId;
+        }
+    }
+}
