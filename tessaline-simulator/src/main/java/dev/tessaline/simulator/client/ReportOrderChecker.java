@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 final class ReportOrderChecker {
     private static final Duration KEY_INTERVAL = Duration.ofSeconds(1);
     private static final int STEP_COUNT = 12;
-    
+
     private static final int MAX_CONCURRENT_WRITE_COUNT = 3;
     private static final int MAX_EVENT_AGE_MILLIS = 20_000;
     private static final int MAX_EVENT_LEAD_MILLIS = 60_000;
@@ -222,13 +222,11 @@ final class ReportOrderChecker {
             long startMillis = simulation.getTrueTimeMillis();
             events.add("%s %d at %d".formatted(command, value[0], startMillis));
             Runnable onWritten = () -> {
-                
                 long latestMillis = simulation.getTrueTimeMillis() + TimeChecker.TOLERANCE_MILLIS;
                 onSuccess.accept(state -> state.applyWrite(
                         value[0],
                         startMillis
-                                
-                                - (state.hasReportHistory() 
+                                - (state.hasReportHistory()
                                         ? TimeChecker.TOLERANCE_MILLIS
                                         : TimeChecker.PLAIN_WRITE_TOLERANCE_MILLIS),
                         latestMillis));

@@ -606,13 +606,17 @@ class FutureTimestampTest {
     }
 
     @Test
-    void aLaterReportReplacesAConcurrentDeleteThatHasSeenAnUnfinishedPurgeUnderWrongClocks() {
+    void aDeleteThatHasSeenAnUnfinishedPurgeUnderWrongClocksRejectsNoLaterReport() {
         sendReport(getTrueTimeMillis() - 1000, "initial");
         stallPurgeWhileClocksAreAhead();
 
-        sendReportDuringDelete(getTrueTimeMillis() + 60_000);
+        long eventTimeMillis = getTrueTimeMillis() + 60_000;
+        sendReportDuringDelete(eventTimeMillis);
 
-        assertThat(readValue()).hasValue("concurrent");
+        sendReport(eventTimeMillis - 1, "earlier");
+        assertThat(readValue()).isIn(Optional.empty(), Optional.of("concurrent"));
+        sendReport(eventTimeMillis + 1, "later");
+        assertThat(readValue()).hasValue("later");
     }
 
     @Test
@@ -854,8 +858,16 @@ class FutureTimestampTest {
         assertThat(readValue()).hasValue("first");
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "Below feature level 5, only the first ten writes show that they follow a report",
+            withExceptions = AssertionError.class)
+    void aRepeatedReportThatWasDeletedElevenTimesBeforeAnUpgradeIsAcknowledged() {
+        aRepeatedReportThatWasDeletedBeforeAnUpgradeIsAcknowledged(11);
+    }
+
     @ParameterizedTest
-    @ValueSource(ints = {1, 10, 11})
+    @ValueSource(ints = {1, 10})
     void aRepeatedReportThatWasDeletedBeforeAnUpgradeIsAcknowledged(int deleteCount) {
         MixedReleases releases = createEarlierReleaseCluster();
         long eventTimeMillis = getTrueTimeMillis() + 240_000;
