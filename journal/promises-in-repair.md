@@ -25,6 +25,28 @@ Fingerprints and `RecordHeader.changes` include the promise, so most of repair n
 bare placeholder, expecting the engine to do so. A replica that had the promise then skipped the value before it, and moved its cursor on. The engine logs the whole header
 instead, so the code that combined such entries was deleted, and `ChangePage` states the rule.
 
+## Proposals that overlap a move or a purge
+
+An executable model of one key needed up to 1.6 million random schedules to find its counterexamples about purges, so they have directed tests on whole nodes:
+`PromiseMoveTest` and `ProposalPurgeTest`. Their coordinators are not replicas and time out after ten minutes, so one held message can span a move or a purge.
+Each rule is a mutation in `mutations.toml`, and each was seen to fail.
+
+| Mutation | What its test then shows |
+|---|---|
+| `transfer-drops-promise` | The new copy votes without the promise. |
+| `prepare-skips-pending-node` | An `INCR` overwrites a report that was acknowledged and read, and returns 11 instead of 101. |
+| `purge-erases-open-promise` | The same, with 1 instead of 101. |
+| `prepare-ignores-purged-round`, `exec-ignores-purged-round` | The revision of an absent key survives a `SET`, a `DEL` and a purge. |
+| `retry-ignores-purged-round` | An `INCR` counts twice. |
+| `later-record-votes-below-purged-round`, `late-read-ignores-purged-round` | Two `INCR`s return 1. |
+| `later-record-answers-set-below-purged-round` | A `SET` is acknowledged, and the key is absent. |
+| `pending-erasure-keeps-floor` | A report is ignored after another quorum has forgotten the key. The model's search never detected this one. |
+| `reset-skips-unchanged-result` | A report gets `ERR` after `RESETEVENTTIME`. |
+
+Comparing the first coordinator with the model found one hole that the model cannot have, because its replicas merge and read in one step. A real replica reads the promise after its sync,
+possibly from disk, and no barrier makes an erasure wait for that read. If the key was purged meanwhile, the replica found no promise and voted for an accept that had been outbid.
+It now tests the purged round again after such a read. The first version of the test passed without the fix: a repeated copy of the accept was answered from memory first.
+
 ## Closing abandoned promises
 
 A coordinator that dies after its prepare leaves an open promise. The key's next request closes it, but a key may get none, and a placeholder would then stay forever.

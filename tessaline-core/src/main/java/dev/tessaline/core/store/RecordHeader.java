@@ -53,6 +53,11 @@ public record RecordHeader(Key key, Version version, boolean tombstone, long exp
                 || extension.raisesPromiseOf(present.extension);
     }
 
+    /** Returns whether a purge of {@code purged} erases this record. A prepare may have arrived since that was read. */
+    public boolean isErasedBy(RecordHeader purged) {
+        return !hasOpenPromise() && !supersedes(purged);
+    }
+
     /** Like {@link #changes}, but also true if only the values can tell. */
     public boolean mayChange(@Nullable RecordHeader present) {
         return changes(present)

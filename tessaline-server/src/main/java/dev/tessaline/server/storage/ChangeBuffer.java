@@ -38,10 +38,7 @@ final class ChangeBuffer {
             incoming.setKey(header.key());
             incoming.setAbsent();
             boolean sideRows = readPresent();
-            // A prepare may have arrived since the caller read the header.
-            if (!present.isAbsent()
-                    && !present.hasOpenPromise()
-                    && !decodePresent().supersedes(header)) {
+            if (!present.isAbsent() && decodePresent().isErasedBy(header)) {
                 logWriter.addEntry(incoming, incoming.getValueBytes(), 0, sideRows);
             }
         }

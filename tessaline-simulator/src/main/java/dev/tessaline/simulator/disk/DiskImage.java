@@ -104,9 +104,7 @@ public final class DiskImage {
 
     void purgeRecord(RecordHeader header) {
         VersionedValue present = records.get(header.key());
-        if (present != null
-                && !present.hasOpenPromise()
-                && !new KeyedValue(header.key(), present).getHeader().supersedes(header)) {
+        if (present != null && new KeyedValue(header.key(), present).getHeader().isErasedBy(header)) {
             records.remove(header.key());
             changeLog.advancePosition();
         }

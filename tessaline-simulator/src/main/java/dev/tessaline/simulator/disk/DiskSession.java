@@ -132,7 +132,7 @@ public final class DiskSession implements RecordStore, MetadataStore {
 
     @Override
     public boolean tryRead(RecordBuffer record, int maxValueBytes) {
-        if (random.nextDouble() >= INLINE_READ_PROBABILITY) {
+        if (disk.isHoldingNextRead() || random.nextDouble() >= INLINE_READ_PROBABILITY) {
             record.setAbsent();
             return false;
         }
@@ -142,7 +142,7 @@ public final class DiskSession implements RecordStore, MetadataStore {
 
     @Override
     public void read(RecordBuffer record, int maxValueBytes, long deadlineNanos, Completion completion) {
-        this.<@Nullable StorageException>readLater(
+        disk.startRead(() -> this.<@Nullable StorageException>readLater(
                 () -> {
                     if (mutations.hasPassed(deadlineNanos)) {
                         return StorageException.createDeadlineError();
@@ -150,7 +150,7 @@ public final class DiskSession implements RecordStore, MetadataStore {
                     readRecord(record, maxValueBytes);
                     return null;
                 },
-                Callback.<@Nullable StorageException>of(completion::onComplete, completion::onComplete));
+                Callback.<@Nullable StorageException>of(completion::onComplete, completion::onComplete)));
     }
 
     @Override

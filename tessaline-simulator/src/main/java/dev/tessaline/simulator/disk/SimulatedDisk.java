@@ -52,6 +52,7 @@ public final class SimulatedDisk {
     private double errorProbability;
     private @Nullable String failingKeyPrefix;
     private long readRecordCount;
+    private @Nullable List<Runnable> readHolder;
 
     private record ProofTime(Duration bootTime, Duration wallTime) {}
 
@@ -242,6 +243,27 @@ public final class SimulatedDisk {
         }
         failingKeyPrefix = null;
         return true;
+    }
+
+    /** Makes the next point read need the disk, and wait until the result runs. */
+    public Runnable holdNextRead() {
+        List<Runnable> heldReads = new ArrayList<>();
+        readHolder = heldReads;
+        return () -> heldReads.getFirst().run();
+    }
+
+    boolean isHoldingNextRead() {
+        return readHolder != null;
+    }
+
+    /** Runs {@code read}, unless {@link #holdNextRead} has selected it. */
+    void startRead(Runnable read) {
+        if (readHolder == null) {
+            read.run();
+        } else {
+            readHolder.add(read);
+            readHolder = null;
+        }
     }
 
     /** Returns whether the disk is not full, failing or slowed. */

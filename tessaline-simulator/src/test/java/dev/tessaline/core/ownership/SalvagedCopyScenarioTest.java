@@ -23,7 +23,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy that has lost its metadata and kept its records. */
 class SalvagedCopyScenarioTest {
@@ -105,15 +104,12 @@ class SalvagedCopyScenarioTest {
     }
 
     @Test
-    void theStoreOfAnEndedJobLosesToASetAfterARecoveryOfTheCopiesThatHadItsFence() {
+    void theStoreOfAnEndedJobLosesToASetAfterARecoveryOfTheCopiesThatItRead() {
         assertEndedJobLosesToSetAfterRecovery(Duration.ZERO, Duration.ZERO);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The recovery estimates the lost fence from cluster time, and the reservation is further ahead",
-            withExceptions = AssertionError.class)
-    void theStoreOfAnEndedJobLosesToASetAfterAStepBackAndARecoveryOfTheCopiesThatHadItsFence() {
+    void theStoreOfAnEndedJobLosesToASetAfterAStepBackAndARecoveryOfTheCopiesThatItRead() {
         assertEndedJobLosesToSetAfterRecovery(Duration.ofMinutes(10), Duration.ofMinutes(6));
     }
 
@@ -127,7 +123,7 @@ class SalvagedCopyScenarioTest {
                 cluster.getClient(),
                 (_, permit) -> permits.add(permit),
                 _ -> {});
-        // The third replica coordinates the job, and fails to store the fence.
+        // The third replica coordinates the job, and its disk fails.
         scenario.ownerC.getDisk().setErrorProbability(1);
         job.startTask(scenario.ownerC);
         cluster.runUntil("the job has sent a permit", () -> !permits.isEmpty());

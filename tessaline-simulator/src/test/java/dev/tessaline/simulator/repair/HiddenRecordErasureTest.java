@@ -96,6 +96,21 @@ class HiddenRecordErasureTest {
     }
 
     @Test
+    void aTransferAtLevelFourPassesTheReservationFenceOn() {
+        Replica source = createLevelFourReplica();
+        Replica receiver = cluster.addReplica();
+        source.setState(TokenRange.ALL, createState(Role.OWNER, false));
+        source.service.getReservationFence().inheritFence(1234, _ -> {});
+        cluster.simulation.runFor(Duration.ofMillis(100));
+
+        receiver.mergeSnapshot(source);
+        receiver.restart();
+
+        assertThat(receiver.service.getReservationFence().getMicros()).isEqualTo(1234);
+        assertThat(countHiddenRecords(receiver)).isEqualTo(HIDDEN_KEY_COUNT);
+    }
+
+    @Test
     void aReplicaThatStillHasHiddenRecordsNeitherSpreadsThemNorKeepsRepairBusy() {
         List<Replica> replicas = createOwners(FeatureLevel.LEVEL_5);
         Replica source = replicas.getFirst();
