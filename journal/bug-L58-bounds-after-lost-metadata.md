@@ -19,5 +19,7 @@ The fence needs nothing for data of 0.5.0, whose jobs ran in processes that have
 
 **Cost.** For five minutes after such a recovery, a `SET` or `DEL` on those nodes takes three round trips.
 
-**Tests.** In `SalvagedCopyScenarioTest`, `snapshotFromAfterARecoveryOfThreeSalvagedCopiesRevivesNoPurgedKey` and `theStoreOfAnEndedJobLosesToASetAfterARecoveryOfTheCopiesThatHadItsFence` failed before their fixes.
-`theStoreOfAnEndedJobLosesToASetAfterAStepBackAndARecoveryOfTheCopiesThatHadItsFence` is expected to fail. The `SET` must come after the estimate has passed.
+**Tests.** In `SalvagedCopyScenarioTest`, `snapshotFromAfterARecoveryOfThreeSalvagedCopiesRevivesNoPurgedKey` and `theStoreOfAnEndedJobLosesToASetAfterARecoveryOfTheCopiesThatItRead` failed before their fixes.
+In 0.6.0, `theStoreOfAnEndedJobLosesToASetAfterAStepBackAndARecoveryOfTheCopiesThatItRead` was expected to fail. Its `SET` comes after the estimate has passed.
+
+**Since 0.7.0** a job's write is a proposal under the revision that it read, so the second case needs no fence, and that test passes. The fence and its estimate remain only below feature level 5.

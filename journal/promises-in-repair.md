@@ -2,7 +2,7 @@
 
 ## Problem
 
-[Conditional writes](conditional-writes.md) are Paxos per key, and Paxos is safe only if an acceptor never forgets a promise. Here acceptors are
+[Conditional writes](../docs/conditional-writes.md) are Paxos per key, and Paxos is safe only if an acceptor never forgets a promise. Here acceptors are
 replaced all the time: by a handoff, a takeover, or a rebuild after a wiped disk. And purging exists in order to forget keys.
 
 ## A promise is part of the record
