@@ -49,12 +49,12 @@ def mutate_source(name, mutation):
     return mutated_source
 
 
-def find_first_failure(class_path, first_seed, seed_count, required_check=None):
+def find_first_failure(class_path, first_seed, seed_count, run_kind, required_check=None):
     """Returns the lowest failed seed and the name of its check, which must be any required_check, or None."""
     max_failures = 100 if required_check else 1
     command = [get_jdk_tool("java"), "-Xmx4g", "-XX:+UseParallelGC", "-cp", class_path,
                "dev.tessaline.simulator.cli.Main", f"--seed={first_seed}", f"--count={seed_count}",
-               f"--max-failures={max_failures}"]
+               f"--max-failures={max_failures}", *([f"--kind={run_kind}"] if run_kind else [])]
     result = subprocess.run(command, stdout=subprocess.PIPE, text=True)
     failures = [(int(seed), check) for seed, check in FAILURE_PATTERN.findall(result.stdout)]
     if not failures:
@@ -69,11 +69,12 @@ def run_random_schedules(mutation, mutated_source, seed_count):
         source_path.write_text(mutated_source)
         subprocess.run([get_jdk_tool("javac"), "-cp", SIMULATOR_JAR, "-d", scratch_directory, source_path], check=True)
         class_path = f"{scratch_directory}{os.pathsep}{SIMULATOR_JAR}"
-        failures = [find_first_failure(class_path, 1, seed_count, check) for check in mutation.get("checks", [None])]
+        failures = [find_first_failure(class_path, 1, seed_count, mutation.get("kind"), check)
+                    for check in mutation.get("checks", [None])]
     if None in failures:
         return None
     for seed, _ in failures:
-        if find_first_failure(SIMULATOR_JAR, seed, 1):
+        if find_first_failure(SIMULATOR_JAR, seed, 1, mutation.get("kind")):
             sys.exit(f"seed {seed} fails without a mutation")
     return ", ".join(f"`{check}` at seed {seed}" for seed, check in failures)
 

@@ -6,9 +6,11 @@ import dev.tessaline.simulator.check.Check;
 import dev.tessaline.simulator.check.CheckFailure;
 import dev.tessaline.simulator.cluster.ClusterTracer;
 import dev.tessaline.simulator.scale.ScaleCommand;
+import dev.tessaline.simulator.schedule.RunKind;
 import dev.tessaline.simulator.schedule.SeedResult;
 import dev.tessaline.simulator.schedule.SeedRun;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,13 @@ public final class Main implements Callable<Integer> {
             paramLabel = "N",
             description = "The number of consecutive seeds (default: ${DEFAULT-VALUE}).")
     private long seedCount = 1;
+
+    @Option(
+            names = "--kind",
+            paramLabel = "KIND",
+            description =
+                    "Give every seed only this run: ${COMPLETION-CANDIDATES} (default: the first, and for some seeds the others).")
+    private @Nullable RunKind runKind;
 
     @Option(
             names = "--threads",
@@ -89,9 +98,13 @@ public final class Main implements Callable<Integer> {
         boolean traced = traceEnabled || messageTraceEnabled || tracedKey != null || tracedToken != null;
         boolean passed = traced
                 ? traceSeed(output)
-                : new SeedBatch(output, maxFailureCount)
+                : new SeedBatch(output, maxFailureCount, this::selectKinds)
                         .runSeeds(firstSeed, seedCount, (int) Math.min(threadCount, seedCount));
         return passed ? 0 : 1;
+    }
+
+    private List<RunKind> selectKinds(long seed) {
+        return runKind == null ? RunKind.selectKinds(seed) : List.of(runKind);
     }
 
     private boolean traceSeed(PrintWriter output) {
@@ -99,7 +112,9 @@ public final class Main implements Callable<Integer> {
             throw new ParameterException(
                     spec.commandLine(), "--count must be 1 when tracing, got %d".formatted(seedCount));
         }
-        return SeedRun.runSeed(firstSeed, run -> traceRun(run, output)).failure() == null;
+        return SeedRun.runSeed(firstSeed, selectKinds(firstSeed), run -> traceRun(run, output))
+                        .failure()
+                == null;
     }
 
     private SeedResult traceRun(SeedRun run, PrintWriter output) {

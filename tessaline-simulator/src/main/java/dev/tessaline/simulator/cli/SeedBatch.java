@@ -1,10 +1,12 @@
 package dev.tessaline.simulator.cli;
 
+import dev.tessaline.simulator.schedule.RunKind;
 import dev.tessaline.simulator.schedule.SeedResult;
 import dev.tessaline.simulator.schedule.SeedRun;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -13,16 +15,19 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 
 /** Runs consecutive seeds on several threads, and prints each failure as it is found. */
 final class SeedBatch {
     private final PrintWriter output;
     private final int maxFailureCount;
+    private final LongFunction<List<RunKind>> kindSelector;
     private final Map<String, Long> totals = new TreeMap<>();
     private long finishedCount;
     private int failureCount;
 
-    SeedBatch(PrintWriter output, int maxFailureCount) {
+    SeedBatch(PrintWriter output, int maxFailureCount, LongFunction<List<RunKind>> kindSelector) {
+        this.kindSelector = kindSelector;
         this.output = output;
         this.maxFailureCount = maxFailureCount;
     }
@@ -35,7 +40,8 @@ final class SeedBatch {
             for (long index = nextIndex.getAndIncrement();
                     index < seedCount && !hasReachedFailureLimit();
                     index = nextIndex.getAndIncrement()) {
-                recordResult(SeedRun.runSeed(firstSeed + index, SeedRun::execute));
+                recordResult(
+                        SeedRun.runSeed(firstSeed + index, kindSelector.apply(firstSeed + index), SeedRun::execute));
             }
         });
         try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {

@@ -10,6 +10,7 @@ import dev.tessaline.simulator.client.WorkloadSettings;
 import dev.tessaline.simulator.client.WorkloadSettings.RequestKind;
 import dev.tessaline.simulator.environment.NetworkConditions;
 import dev.tessaline.simulator.node.ClusterSettings;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -53,6 +54,42 @@ record RunParameters(
                 random.drawInt(4, 30),
                 random.drawElement(List.of(300, 2000, 8000)),
                 random.drawElement(List.of(1000, 4000, 15_000, 60_000)));
+    }
+
+    /** Draws a {@link RunKind#CONTENTION} run. Its faults are short, so that most requests still reach a quorum. */
+    static RunParameters drawContention(RandomChoices random) {
+        RepairSettings repair = drawRepair(random, true);
+        var purging = new RepairSettings.Purging(
+                random.drawMillis(20, 300), random.drawMillis(0.1, 100), random.drawMillis(0.1, 100), 2048);
+        ProtocolSettings protocol = new ProtocolSettings(
+                MembershipSettings.DEFAULT,
+                drawOwnership(random),
+                ReplicationSettings.DEFAULT.withRequestTimeout(random.drawMillis(1000, 4000)),
+                new RepairSettings(repair.streaming(), repair.polling(), purging));
+        return new RunParameters(
+                RunProfile.ONE_DAMAGED_RACK,
+                random.drawInt(3, 4),
+                new ClusterSettings(1, 2, Integer.MAX_VALUE, protocol),
+                new WorkloadSettings(2, Duration.ofSeconds(1), WorkloadSettings.DEFAULT.requestKinds()),
+                NetworkConditions.RELIABLE
+                        .withDelay(NetworkConditions.RELIABLE.minDelay(), random.drawMillis(0.5, 5))
+                        .withLoss(random.drawElement(List.of(0.0, 0.02, 0.1)))
+                        .withDuplication(random.drawElement(List.of(0.0, 0.1)))
+                        .withLongDelays(random.drawElement(List.of(0.05, 0.15, 0.3)), random.drawMillis(10, 300)),
+                random.drawElement(List.of(2, 1 << 20)),
+                List.of(
+                        FaultKind.PARTITION_NODE,
+                        FaultKind.CUT_ONE_WAY,
+                        FaultKind.CUT_LINK,
+                        FaultKind.HOLD_MESSAGES,
+                        FaultKind.PAUSE_LOOP,
+                        FaultKind.SLOW_DISK,
+                        FaultKind.CRASH_NODE,
+                        FaultKind.JOIN,
+                        FaultKind.LEAVE),
+                random.drawInt(6, 12),
+                2000,
+                1000);
     }
 
     private static OwnershipSettings drawOwnership(RandomChoices random) {

@@ -30,48 +30,46 @@ public final class SeedRun {
     private static final int SEEDS_PER_BACKUP_RUN = 4;
     private static final int SEEDS_PER_RESTORE_RUN = 2;
     private static final int SEEDS_PER_OVERLOAD_RUN = 5;
-    private static final int SEEDS_PER_FUTURE_TIMESTAMP_RUN = 7;
+
     private static final double DISASTER_PROBABILITY = 0.1;
     private static final Duration UNLIMITED_DAMAGE_FINAL_DURATION = Duration.ofSeconds(15);
 
     private final long seed;
 
-    private final boolean hasFutureTimestamps;
+    private final RunKind runKind;
     private final FaultContext context;
     private final SimulatedCluster cluster;
     private final Map<String, Long> counts = new TreeMap<>();
     private long traceHash;
 
     public SeedRun(long seed) {
-        this(seed, false);
+        this(seed, RunKind.GENERAL);
     }
 
-    private SeedRun(long seed, boolean hasFutureTimestamps) {
-        this.hasFutureTimestamps = hasFutureTimestamps;
+    public SeedRun(long seed, RunKind runKind) {
+        this.runKind = runKind;
         RandomChoices random = new RandomChoices(new SplittableRandom(~seed));
-        RunParameters parameters = RunParameters.draw(random);
+        RunParameters parameters =
+                runKind == RunKind.CONTENTION ? RunParameters.drawContention(random) : RunParameters.draw(random);
         this.seed = seed;
         this.cluster = new SimulatedCluster(seed, parameters.cluster());
         this.context = new FaultContext(cluster, random, parameters);
     }
 
-    /** Passes the run of {@code seed} to {@code executor}, and repeats some seeds with {@link FutureTimestamps}. */
-    public static SeedResult runSeed(long seed, Function<SeedRun, SeedResult> executor) {
-        SeedResult result = executor.apply(new SeedRun(seed));
-        if (result.failure() == null && seed % SEEDS_PER_FUTURE_TIMESTAMP_RUN == 0) {
-            result = combineResults(result, executor.apply(createFutureTimestampRun(seed)));
+    /** Passes the runs of {@code seed} to {@code executor}, until one fails. {@code kinds} must not be empty. */
+    public static SeedResult runSeed(long seed, List<RunKind> kinds, Function<SeedRun, SeedResult> executor) {
+        SeedResult result = executor.apply(new SeedRun(seed, kinds.getFirst()));
+        for (int index = 1; index < kinds.size() && result.failure() == null; index++) {
+            result = combineResults(result, executor.apply(new SeedRun(seed, kinds.get(index))));
         }
         return result;
-    }
-
-    static SeedRun createFutureTimestampRun(long seed) {
-        return new SeedRun(seed, true);
     }
 
     private static SeedResult combineResults(SeedResult first, SeedResult second) {
         Map<String, Long> counts = new TreeMap<>(first.counts());
         second.counts().forEach((name, count) -> counts.merge(name, count, Long::sum));
-        return new SeedResult(first.seed(), 31 * first.traceHash() + second.traceHash(), counts, second.failure());
+        return new SeedResult(
+                first.seed(), second.kind(), 31 * first.traceHash() + second.traceHash(), counts, second.failure());
     }
 
     public SimulatedCluster getCluster() {
@@ -91,13 +89,14 @@ public final class SeedRun {
         counts.put("virtual seconds", context.scheduler.getTime().toSeconds());
         counts.put("claims withdrawn", cluster.getNodes().sumCounter("ownership_events", "event", "claim_withdrawn"));
         counts.put("messages", cluster.getNetwork().getTraffic().getMessageCount());
-        return new SeedResult(seed, traceHash, counts, failure);
+        return new SeedResult(seed, runKind, traceHash, counts, failure);
     }
 
     private void runPhases() {
         context.log(context.parameters.toString());
         Consumer<FaultKind> onInjected = kind -> counts.merge("fault " + kind, 1L, Long::sum);
 
+        boolean hasFutureTimestamps = runKind == RunKind.FUTURE_TIMESTAMPS;
         boolean upgrading = context.parameters.profile().isSevere() && context.random.drawBoolean(UPGRADE_PROBABILITY);
         ClockFaults clocks = new ClockFaults(context, upgrading, hasFutureTimestamps);
         if (upgrading) {
@@ -126,7 +125,10 @@ public final class SeedRun {
         }
         Workload workload = cluster.startWorkload(context.parameters.workload());
 
-        if (seed % SEEDS_PER_RUN_WITHOUT_MIXED_KEYS != 0) {
+        if (runKind == RunKind.CONTENTION) {
+            workload.startMixedRequests(context.random.drawMillis(15, 80), clocks.isConfinedToOneRack());
+            counts.put("runs with contention", 1L);
+        } else if (seed % SEEDS_PER_RUN_WITHOUT_MIXED_KEYS != 0) {
             workload.startMixedRequests(
                     context.parameters.workload().meanInterval().multipliedBy(2), clocks.isConfinedToOneRack());
         }

@@ -68,7 +68,7 @@ class RandomScheduleTest {
     private static List<SeedResult> checkSeeds(int seedCount) {
         List<SeedResult> results = LongStream.rangeClosed(1, seedCount)
                 .parallel()
-                .mapToObj(seed -> SeedRun.runSeed(seed, SeedRun::execute))
+                .mapToObj(seed -> SeedRun.runSeed(seed, RunKind.selectKinds(seed), SeedRun::execute))
                 .toList();
 
         assertThat(results.stream().filter(result -> result.failure() != null).map(SeedResult::describeFailure))
