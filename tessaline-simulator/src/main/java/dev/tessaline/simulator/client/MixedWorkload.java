@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -36,6 +37,7 @@ final class MixedWorkload {
     private static final int MAX_EVENT_AGE_MILLIS = 3000;
     private static final int MAX_EVENT_LEAD_MILLIS = 10_000;
     private static final List<Long> INCREMENTS = List.of(1L, 1000L, 1_000_000L);
+    private static final Set<Command> UNCONDITIONAL_COMMANDS = Set.of(Command.SET, Command.SETNEWER);
     private static final Duration MAX_BURST_DURATION = Duration.ofMillis(128);
     private static final Duration MAX_RESEND_DELAY = Duration.ofSeconds(4);
     private static final Duration MAX_WATCH_DURATION = Duration.ofSeconds(32);
@@ -137,13 +139,14 @@ final class MixedWorkload {
     private final class MixedKey {
         private final List<Command> commands = new ArrayList<>(List.of(Command.GET));
         private final boolean hasExpiries = random.nextInt(4) == 0;
+        private final boolean hasReports = random.nextInt(3) == 0;
         private final boolean hasEarlyReports = random.nextBoolean();
         private final MixedKeyClient keyClient;
         private int callCount;
         private int openCallCount;
 
         MixedKey() {
-            boolean hasReports = random.nextInt(3) == 0;
+
             Set<Command> allowed =
                     EnumSet.range(Command.GET, hasReports ? Command.RESETEVENTTIME : Command.IDENTIFIED_WRITE);
             double probability = drawElement(List.of(0.15, 0.4, 1.0));
@@ -167,7 +170,15 @@ final class MixedWorkload {
                 if (command == Command.IDENTIFIED_WRITE) {
                     sendIdentifiedWrite(coordinator);
                 } else {
-                    trackCall(command.name(), coordinator, startCommand(command, pipeline), false);
+                    boolean startedAlone = openCallCount == 0;
+                    int callNumber = callCount + 1;
+                    trackCall(
+                            command.name(),
+                            coordinator,
+                            startCommand(command, pipeline),
+                            () -> hasReports
+                                    && !UNCONDITIONAL_COMMANDS.contains(command)
+                                    && !(startedAlone && callNumber == callCount));
                 }
             }
         }
@@ -237,7 +248,7 @@ final class MixedWorkload {
         private void sendAttempt(
                 String name, MixedKeyClient.IdentifiedWrite write, SimulatedNode coordinator, int remainingCount) {
             Call call = write.startAttempt(coordinator, remainingCount == 1);
-            trackCall(name, coordinator, call, true);
+            trackCall(name, coordinator, call, () -> true);
             call.addListener(() -> counts.merge(
                     "mixed " + name + " applied",
                     call.getReply().equals(KeyReply.ofBoolean(true)) ? 1L : 0L,
@@ -248,12 +259,13 @@ final class MixedWorkload {
         }
 
         /**
-         * A blind write or eight changes can hide whether a proposal took effect, which then ends as UNCERTAIN without a
-         * fault. That needs another call during it, or after the time of its request id, and is no timeout.
+         * A blind write can hide whether a proposal took effect, which then ends as UNCERTAIN without a fault. That is
+         * allowed only long before the deadline, and only if {@code mayBeHidden}: for a write with a request id, and for a
+         * conditional one that overlaps other calls on a key with reports.
          */
-        private void trackCall(String name, SimulatedNode coordinator, Call call, boolean hasRequestId) {
-            boolean startedAlone = openCallCount++ == 0 && !hasRequestId;
-            int callNumber = ++callCount;
+        private void trackCall(String name, SimulatedNode coordinator, Call call, BooleanSupplier mayBeHidden) {
+            openCallCount++;
+            callCount++;
             call.setDescription("%s of %s from %s"
                     .formatted(
                             name, keyClient.getKey(), simulation.getScheduler().getTime()));
@@ -272,7 +284,7 @@ final class MixedWorkload {
                 RequestException failure = call.getFailure();
                 return failure != null
                         && failure.getKind() == RequestException.Kind.UNCERTAIN
-                        && !(startedAlone && callNumber == callCount)
+                        && mayBeHidden.getAsBoolean()
                         && simulation.getScheduler().getTimeNanos() < earlyReplyLimitNanos;
             });
         }

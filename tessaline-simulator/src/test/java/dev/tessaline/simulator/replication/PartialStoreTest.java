@@ -56,7 +56,8 @@ class PartialStoreTest extends ProposalFixture {
         NetworkRule delayedQuery = network.hold(packet -> packet.type() == QUERY_TYPE
                 && packet.source().equals(proposer.host)
                 && packet.destination().equals(first.host));
-        var read = startUpdate(proposer, (state, _) -> UpdateResult.ofNoChange(0).withValue(state.getValue()));
+        var read =
+                startUpdate(proposer, (state, _) -> UpdateResult.ofNoChange(0).withValue(state.getValue()));
         runFor(50);
         holdRecords(rival, first);
         cluster.awaitResult(rival.set(KEY, "later"));
