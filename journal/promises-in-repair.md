@@ -78,3 +78,6 @@ position. A comparison that finds hidden records fetches and drops them once, an
 
 No marker says that a cluster was created at level 5. A node that starts at that level scans at once, finds its store empty, and records the scan as finished.
 A node that sees the level rise first waits 60 s for stores and purge rounds of level 4. A hidden record that arrives even later stays, and costs its bytes.
+
+On three real processes, two imports of 3,000 reports by 0.6.0 left 9,000 records per node. 95 s after a rolling upgrade, each node had erased 6,000 and held 3,000. That was one run, with all
+records in the log. The scan's cost on large tables was not measured.
