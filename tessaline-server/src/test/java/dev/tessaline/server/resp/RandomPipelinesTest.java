@@ -16,6 +16,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,12 +26,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RandomPipelinesTest {
     private static final int BUFFER_BYTES = 1 << 20;
     private static final int CLIENT_COUNT = 8;
-    private static final int PIPELINE_COUNT = 30;
+    private static final int PIPELINE_COUNT = 45;
     private static final int PIPELINE_DEPTH = 20;
     private static final int KEY_COUNT = 6;
     private static final List<Integer> VALUE_SIZES = List.of(0, 10, 500, 4096, 4097, 20_000, 100_000);
 
-    private record Exchange(List<String> command, String expectedReply) {}
+    /** {@code model} applies the command to the map, and returns the expected reply. */
+    private record Exchange(List<String> command, boolean readsValue, Supplier<String> model) {}
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -67,11 +70,17 @@ class RandomPipelinesTest {
 
         void runPipelines(ExecutorService executor) throws Exception {
             for (int index = 0; index < PIPELINE_COUNT; index++) {
-                boolean hasWrites = index % 2 == 0;
-                List<Exchange> exchanges = Stream.generate(
-                                () -> hasWrites && random.nextBoolean() ? createWrite() : createRead())
-                        .limit(PIPELINE_DEPTH)
-                        .toList();
+                // Only a later write of its key keeps a command from starting again.
+                boolean mayOverload = index % 3 == 0;
+                List<Exchange> exchanges = index % 3 == 2
+                        ? IntStream.range(0, KEY_COUNT)
+                                .mapToObj(keyIndex ->
+                                        List.of(createUpdate(seed + ":" + keyIndex), createGet(seed + ":" + keyIndex)))
+                                .flatMap(List::stream)
+                                .toList()
+                        : Stream.generate(() -> mayOverload && random.nextBoolean() ? createWrite() : createRead())
+                                .limit(PIPELINE_DEPTH)
+                                .toList();
                 Future<?> sending = executor.submit(() -> {
                     for (Exchange exchange : exchanges) {
                         client.send(encodeCommand(exchange.command.toArray(String[]::new)));
@@ -79,7 +88,7 @@ class RandomPipelinesTest {
                     return null;
                 });
                 for (Exchange exchange : exchanges) {
-                    checkReply(exchange, client.readReply(), hasWrites);
+                    checkReply(exchange, client.readReply(), mayOverload);
                 }
                 sending.get();
             }
@@ -88,35 +97,70 @@ class RandomPipelinesTest {
             assertThat(Long.parseLong(usedBytes)).isBetween(1L, 9000L);
         }
 
-        private static void checkReply(Exchange exchange, String reply, boolean hasWrites) {
-            String name = exchange.command.getFirst();
-            if (!(hasWrites && name.endsWith("GET") && reply.startsWith("-OVERLOADED"))) {
-                assertThat(reply.equals(exchange.expectedReply))
-                        .as("%s returned %.80s, expected %.80s", name, reply, exchange.expectedReply)
+        private static void checkReply(Exchange exchange, String reply, boolean mayOverload) {
+            if (!(mayOverload && exchange.readsValue && reply.startsWith("-OVERLOADED"))) {
+                String expectedReply = exchange.model.get();
+                assertThat(reply.equals(expectedReply))
+                        .as("%s returned %.80s, expected %.80s", exchange.command.getFirst(), reply, expectedReply)
                         .isTrue();
             }
         }
 
         private Exchange createRead() {
+            if (random.nextBoolean()) {
+                return createGet(chooseKey());
+            }
             List<String> keys =
                     Stream.generate(this::chooseKey).limit(random.nextInt(1, 5)).toList();
-            List<String> expected =
-                    keys.stream().map(key -> values.getOrDefault(key, "$-1")).toList();
-            return random.nextBoolean()
-                    ? new Exchange(List.of("GET", keys.getFirst()), expected.getFirst())
-                    : new Exchange(
-                            Stream.concat(Stream.of("MGET"), keys.stream()).toList(), "*" + expected);
+            return new Exchange(
+                    Stream.concat(Stream.of("MGET"), keys.stream()).toList(),
+                    true,
+                    () -> "*"
+                            + keys.stream()
+                                    .map(key -> formatValue(values.get(key)))
+                                    .toList());
+        }
+
+        private Exchange createGet(String key) {
+            return new Exchange(List.of("GET", key), true, () -> formatValue(values.get(key)));
         }
 
         private Exchange createWrite() {
             String key = chooseKey();
-            if (random.nextInt(8) == 0) {
-                return new Exchange(List.of("DEL", key), values.remove(key) == null ? ":0" : ":1");
+            int choice = random.nextInt(12);
+            if (choice == 0) {
+                return new Exchange(List.of("DEL", key), false, () -> values.remove(key) == null ? ":0" : ":1");
+            }
+            if (choice > 7) {
+                return createUpdate(key);
             }
             String value = Character.toString(random.nextInt('a', 'z'))
                     .repeat(VALUE_SIZES.get(random.nextInt(VALUE_SIZES.size())));
-            values.put(key, value);
-            return new Exchange(List.of("SET", key, value), "+OK");
+            return new Exchange(List.of("SET", key, value), false, () -> {
+                values.put(key, value);
+                return "+OK";
+            });
+        }
+
+        private Exchange createUpdate(String key) {
+            String value = Character.toString(random.nextInt('A', 'Z'));
+            return switch (random.nextInt(4)) {
+                case 0 -> new Exchange(List.of("GETSET", key, value), true, () -> formatValue(values.put(key, value)));
+                case 1 ->
+                    new Exchange(
+                            List.of("SET", key, value, "NX", "GET"),
+                            true,
+                            () -> formatValue(values.putIfAbsent(key, value)));
+                default ->
+                    new Exchange(
+                            List.of("APPEND", key, value),
+                            true,
+                            () -> ":" + values.merge(key, value, String::concat).length());
+            };
+        }
+
+        private static String formatValue(String value) {
+            return value == null ? "$-1" : value;
         }
 
         private String chooseKey() {

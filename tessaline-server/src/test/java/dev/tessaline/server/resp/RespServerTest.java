@@ -185,7 +185,7 @@ class RespServerTest {
         assertThat(server.service.requestCount).hasValue(0);
     }
 
-    /** Redis 7 lacks the option. The expected replies are those that Valkey 8.1 documents. */
+    /** Redis 7 lacks the option. The expected replies are those of Valkey. */
     @Test
     void setIfEqualComparesTheWholeValue() throws IOException {
         Client client = startAndConnect(RespSettings.DEFAULT);
