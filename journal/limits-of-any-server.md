@@ -1,7 +1,7 @@
 # Wrong answers that no server can prevent
 
 The README of 0.6.0 listed seven cases as open that are limits instead. Each argument below gives two histories that the nodes cannot tell apart, in one of which the answer is required.
-A model checked each against the code, and looked for a part of the case that the nodes *can* tell apart. That found two stale reads, which are fixed, and [one that is open](#open-a-running-process-is-paused).
+A model checked each against the code, and looked for a part of the case that the nodes *can* tell apart. That found three stale reads, all after [the pause of one machine](#a-volume-runs-elsewhere-while-two-machines-are-paused), and they are fixed.
 
 [guarantees.md](../docs/guarantees.md#assumptions) and [clients.md](../docs/clients.md#limits-of-client-libraries) state the limits.
 
@@ -78,18 +78,27 @@ A and B have the same disks, proofs and clocks, and the write is only on nodes t
 
 Both failed `STALE_QUORUM` in `DisputedProofScenarioTest` before the fix. A node whose wall clock is behind, and which has no usable offsets, now needs both witnesses.
 
-### Open: a running process is paused
+### A running process is paused
 
-If the pause stops A's *process* with its machine, no start compares any clocks. Its [lease on the disk](bug-W13-detached-volume.md) is measured by the stopped clocks, so it answers reads from memory for up to 30 s after it resumes.
-If B was cut off while the volume ran elsewhere, A and B then return old values. This follows from reading the code; the simulator has no lease, and it was not reproduced.
+If the pause stops A's *process* with its machine, no start compares any clocks. Its [lease on the disk](bug-W13-detached-volume.md) was measured by the stopped clocks, so it answered reads from memory for up to 30 s after it resumed.
+If B had been cut off while the volume ran elsewhere, A and B returned old values. Reading the code found this. The simulator had no lease; with one, `DetachedVolumeScenarioTest` failed `P2_FRESH_READ`.
 
-B's clocks kept running, so a server can prevent this. Until one does, the assumptions require that the former process has ended before a confirmation.
+**Fix.** From feature level 5, each batch of queries and each scan carries its coordinator's time, as their replies already did. `LeaseGuard` ends the lease before it handles either, if that time is newly ahead by over 0.5 s, or if the local time has stepped by as much.
+Reads then wait for the next probe of the volume. A coordinator repeats the queries that were running at that moment.
 
-| Option, by argument only | Verdict |
+**Why that suffices.** A stale quorum needs a replica B whose clocks ran. If B or another such node coordinates, its query ends A's lease before A reads. If A coordinates, or a node that was paused with it, B's reply makes it repeat the query:
+A has then ended its own lease, and the other node waits for the right time, which its next query carries. Each of three mutations fails with a stale read.
+
+| Rejected, by argument | Reason |
 |---|---|
-| End the lease when cluster time steps ahead | It leaves the seconds until A's next round of clock readings. |
+| Only end the lease when cluster time steps | It leaves the seconds until A's next round of clock readings. |
 | The coordinator ignores a reply whose time is behind its own | While the time is only bounded, it either accepts A again or refuses a rack whose clock is merely wrong. |
-| Each frame carries its sender's monotonic clock. If that offset jumps, or is new, the receiver ends its lease before it dispatches the frame. | It closes the case, and a false alarm costs one probe of the disk. It needs a new wire format. This is the one to build. |
+| Each frame carries its sender's monotonic clock | Each new peer would cost a probe, and a coordinator that was paused with A would never show the pause. |
+
+**Cost.** Six bytes and three readings of the time per batch of queries, which was not measured. A false alarm delays reads by one synced write.
+
+**What remains.** Below level 5, a peer's query has no time, so A answers it until its own time is corrected, which takes a few seconds. A coordinator that was paused with A and then reads no peer's clock keeps the old time.
+So does the guard of a data loop that has handled no query since an earlier step back by the length of the pause.
 
 ## Two sets of nodes are each initialized
 

@@ -120,7 +120,10 @@ final class QueryRound extends Round {
     @Override
     protected boolean evaluateReplies(ReplySet replySet) {
         ReplySet.QueryQuorum quorum = replySet.getQueryQuorum();
-        if (quorum != null) {
+        if (quorum != null && hasLeaseExpired()) {
+            finish();
+            operation.repeatQuery();
+        } else if (quorum != null) {
             finishWithQuorum();
             operation.peerTimeMillis = getPeerTimeMillis();
             QueryResult result = operation.context.queryResult();

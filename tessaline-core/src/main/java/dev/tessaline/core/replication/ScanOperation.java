@@ -180,7 +180,10 @@ final class ScanOperation {
         @Override
         protected boolean evaluateReplies(ReplySet replySet) {
             ReplySet.QueryQuorum quorum = replySet.getQueryQuorum();
-            if (quorum != null) {
+            if (quorum != null && hasLeaseExpired()) {
+                finish();
+                scanRange(request.getToken());
+            } else if (quorum != null) {
                 finish();
                 mergeReplies(
                         Objects.requireNonNull(rangesByReplyIndex.get(quorum.firstIndex())),

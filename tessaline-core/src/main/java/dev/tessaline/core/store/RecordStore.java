@@ -125,6 +125,12 @@ public interface RecordStore {
     /** Notes that purges run but are far behind. For some seconds, the store may then slow the writes of short-lived records. */
     default void reportPurgeBacklog() {}
 
+    /**
+     * Makes the later reads of all sessions wait for new evidence that the volume is still attached to this process, and fail
+     * without it. The age of the present evidence is unknown after a pause that has stopped the local clocks.
+     */
+    void expireLease();
+
     /** Returns a cursor such that every write up to it is visible, and every completed write is at or before it. */
     ChangeCursor getChangeCursor();
 

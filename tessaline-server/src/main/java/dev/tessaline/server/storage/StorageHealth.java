@@ -65,6 +65,12 @@ final class StorageHealth {
         return permanentFailure.get() == null && (lease == null || lease.isValid());
     }
 
+    void expireLease() {
+        if (lease != null) {
+            lease.expire();
+        }
+    }
+
     /** Throws unless a read may be answered. It may wait briefly for a renewal of the lease. */
     void awaitReadable() throws StorageException {
         StorageException failure = getPermanentFailure();

@@ -201,6 +201,11 @@ final class StorageSession implements RecordStore, MetadataStore {
     }
 
     @Override
+    public void expireLease() {
+        backend.health().expireLease();
+    }
+
+    @Override
     public long getFreeBytes() {
         return backend.committer().getFreeBytes();
     }

@@ -54,6 +54,22 @@ class DiskLeaseTest {
     }
 
     @Test
+    void refusesReadsAfterAnExpiryUntilAWriteSucceeds() throws Exception {
+        try (TestStore store = openStore()) {
+            store.session.expireLease();
+            assertThat(store.read(RECORD.key())).isEqualTo(RECORD.value());
+            try (var _ = new FileSizeLimit(0)) {
+                store.session.expireLease();
+
+                assertThatThrownBy(() -> store.read(RECORD.key())).hasMessageContaining("on another machine");
+            }
+
+            store.waitUntilWritable(true);
+            assertThat(store.read(RECORD.key())).isEqualTo(RECORD.value());
+        }
+    }
+
+    @Test
     void aJumpOfTheClocksFailsNoRead() throws IOException {
         try (TestStore store = openStore()) {
             monotonicSeconds = 3600;

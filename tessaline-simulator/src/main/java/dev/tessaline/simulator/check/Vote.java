@@ -17,7 +17,7 @@ record Vote(SimulatedNode node, NodeId nodeId, ReplicaState state) {
     static List<Vote> collectVotes(NodeRegistry nodes, long token) {
         List<Vote> votes = new ArrayList<>();
         for (SimulatedNode node : nodes.getAllNodes()) {
-            ReplicaState state = node.getState(token);
+            ReplicaState state = getState(node, token);
             if (state.acceptsStores()) {
                 votes.add(new Vote(
                         node, node.getHost().getProcess().getLocalProcess().getNodeId(), state));
@@ -28,13 +28,18 @@ record Vote(SimulatedNode node, NodeId nodeId, ReplicaState state) {
 
     /** Returns whether {@code votes} still has the present answer of {@code node} for {@code token}. */
     static boolean isCurrent(List<Vote> votes, SimulatedNode node, long token) {
-        ReplicaState state = node.getState(token);
+        ReplicaState state = getState(node, token);
         for (Vote vote : votes) {
             if (vote.node.equals(node)) {
                 return vote.state.equals(state);
             }
         }
         return !state.acceptsStores();
+    }
+
+    /** Only its lease keeps a node without its volume from answering, so its replies are checked and not its state. */
+    private static ReplicaState getState(SimulatedNode node, long token) {
+        return node.getDisk().isDetached() ? ReplicaState.NONE : node.getState(token);
     }
 
     Entry getEntry() {

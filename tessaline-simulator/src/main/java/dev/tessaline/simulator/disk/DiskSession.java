@@ -61,6 +61,11 @@ public final class DiskSession implements RecordStore, MetadataStore {
     }
 
     @Override
+    public void expireLease() {
+        disk.expireLease();
+    }
+
+    @Override
     public long getFreeBytes() {
         return disk.getFreeBytes();
     }
@@ -132,7 +137,7 @@ public final class DiskSession implements RecordStore, MetadataStore {
 
     @Override
     public boolean tryRead(RecordBuffer record, int maxValueBytes) {
-        if (disk.isHoldingNextRead() || random.nextDouble() >= INLINE_READ_PROBABILITY) {
+        if (!disk.hasLease() || disk.isHoldingNextRead() || random.nextDouble() >= INLINE_READ_PROBABILITY) {
             record.setAbsent();
             return false;
         }

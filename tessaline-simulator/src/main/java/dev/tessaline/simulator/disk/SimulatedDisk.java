@@ -47,6 +47,8 @@ public final class SimulatedDisk {
     private int changeLogCapacity = DEFAULT_CHANGE_LOG_CAPACITY;
     private RangeSet salvagedRanges = RangeSet.EMPTY;
     private boolean full;
+    private boolean detached;
+    private long leaseEndMicros = Long.MAX_VALUE;
     private int writeQueueCapacity = Integer.MAX_VALUE;
     private long capacityBytes = Long.MAX_VALUE;
     private double errorProbability;
@@ -225,6 +227,28 @@ public final class SimulatedDisk {
         return getFreeBytes() == 0;
     }
 
+    /** Takes the volume from the running process for good. Mutations fail, and reads succeed until its lease ends. */
+    public void detach() {
+        detached = true;
+        full = true;
+        leaseEndMicros = bootClockMicros.getAsLong() + DiskFreshness.PROOF_LIFETIME.toNanos() / 1000;
+    }
+
+    public boolean isDetached() {
+        return detached;
+    }
+
+    /** An attached volume renews the lease at once. */
+    void expireLease() {
+        if (detached) {
+            leaseEndMicros = Long.MIN_VALUE;
+        }
+    }
+
+    boolean hasLease() {
+        return !detached || bootClockMicros.getAsLong() < leaseEndMicros;
+    }
+
     /** Makes each read and each mutation fail with {@code probability}. */
     public void setErrorProbability(double probability) {
         errorProbability = probability;
@@ -338,7 +362,7 @@ public final class SimulatedDisk {
 
     @Nullable
     StorageException drawReadFailure() {
-        return (errorProbability > 0 && random.nextDouble() < errorProbability)
+        return !hasLease() || (errorProbability > 0 && random.nextDouble() < errorProbability)
                 ? new StorageException("simulated I/O error")
                 : null;
     }

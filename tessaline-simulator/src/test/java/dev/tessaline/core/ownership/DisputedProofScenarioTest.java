@@ -22,7 +22,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Restarts after which the proof has not lapsed by the boot clock, although the wall clock or the peers suggest that it has. */
 class DisputedProofScenarioTest {
     private static final Duration JUMP = Duration.ofMinutes(3);
-    private static final int READ_CLOCKS_TYPE = 33;
 
     private final OwnershipScenario scenario = new OwnershipScenario(3);
     private final SimulatedNode nodeA = scenario.ownerA;
@@ -210,7 +209,7 @@ class DisputedProofScenarioTest {
     }
 
     private void dropClockReadings(SimulatedNode reader, SimulatedNode peer) {
-        scenario.network.drop(packet -> packet.requestType() == READ_CLOCKS_TYPE
+        scenario.network.drop(packet -> packet.requestType() == OwnershipScenario.READ_CLOCKS_TYPE
                 && packet.isReply()
                 && packet.source().equals(peer.getHost())
                 && packet.destination().equals(reader.getHost()));

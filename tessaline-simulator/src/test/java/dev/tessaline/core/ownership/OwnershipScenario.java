@@ -45,6 +45,7 @@ final class OwnershipScenario {
     static final int RACK_A = 0;
     static final int RACK_B = 1;
     static final int RACK_C = 2;
+    static final int READ_CLOCKS_TYPE = 33;
     static final String KEY = "vehicle";
     static final long TOKEN = Key.of(KEY).getToken();
 

@@ -10,6 +10,7 @@ import dev.tessaline.core.replication.protocol.ReplyReceiver;
 import dev.tessaline.core.replication.protocol.RequestBatch;
 import dev.tessaline.core.replication.protocol.RequestKind;
 import dev.tessaline.core.replication.protocol.StateCache;
+import dev.tessaline.core.replication.protocol.TimedQuery;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.RecordBuffer;
@@ -29,6 +30,7 @@ public final class Replica {
     private final QueryServer queries;
     private final StoreServer stores;
     private final ScanServer scans;
+    private final LeaseGuard leaseGuard;
     private final ReplyBatch replyBatch = new ReplyBatch();
 
     public Replica(
@@ -39,13 +41,19 @@ public final class Replica {
         queries = new QueryServer(context, store, replies);
         stores = new StoreServer(context, environment, store, replies, queries);
         scans = new ScanServer(context, store, replies);
+        leaseGuard = new LeaseGuard(context.clusterClock(), clock, store);
         registerHandlers(dispatcher, new RequestBatch(RequestKind.QUERY));
         registerHandlers(dispatcher, new RequestBatch(RequestKind.STORE));
         dispatcher.register(RequestKind.SCAN.getMessageType(), (sender, payload) -> {
             var scan = new ReplicaRequest(RequestKind.SCAN, new RecordBuffer());
             scan.decode(payload);
+            leaseGuard.checkTime(sender.getNodeId(), TimedQuery.readTimeMillis(payload));
             serveScan(scan, new SingleReplySender(sender, context.clusterClock()));
         });
+    }
+
+    public LeaseGuard getLeaseGuard() {
+        return leaseGuard;
     }
 
     public StateCache getStateCache() {
@@ -70,6 +78,9 @@ public final class Replica {
     private void registerHandlers(MessageDispatcher dispatcher, RequestBatch batch) {
         dispatcher.register(batch.getType(), (sender, payload) -> {
             batch.decode(payload);
+            if (batch.getKind() == RequestKind.QUERY) {
+                leaseGuard.checkTime(sender.getNodeId(), TimedQuery.readTimeMillis(payload));
+            }
             serveBatch(batch, new BatchReplySender(sender, context.clusterClock(), replyBatch));
             batch.releaseMessage();
         });

@@ -49,6 +49,7 @@ public abstract class Round {
     private long retryNanos;
     private long lastPollNanos;
     private long peerTimeMillis;
+    private int leaseExpiryCount;
     private int retryCount;
     private boolean widened;
     private boolean running;
@@ -97,12 +98,21 @@ public abstract class Round {
         return peerTimeMillis;
     }
 
+    /**
+     * Returns whether a pause of this machine may have been noticed since the round began. A replica that shared that pause has
+     * then answered without learning of it, so a query must be repeated.
+     */
+    protected final boolean hasLeaseExpired() {
+        return leaseExpiryCount != table.getLeaseExpiryCount();
+    }
+
     /** Starts the round for the prepared {@link #request}. The caller then asks the first nodes. */
     protected final void begin(long newDeadlineNanos) {
         startNanos = table.getTimeNanos();
         deadlineNanos = newDeadlineNanos;
         lastPollNanos = startNanos;
         peerTimeMillis = ClusterClock.NO_PEER_TIME;
+        leaseExpiryCount = table.getLeaseExpiryCount();
         retryCount = 0;
         widened = false;
         running = true;

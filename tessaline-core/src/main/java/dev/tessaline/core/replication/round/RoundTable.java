@@ -1,6 +1,7 @@
 package dev.tessaline.core.replication.round;
 
 import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.messaging.Message;
 import dev.tessaline.core.messaging.MessageDispatcher;
 import dev.tessaline.core.messaging.Sender;
 import dev.tessaline.core.messaging.Transport;
@@ -16,6 +17,7 @@ import dev.tessaline.core.replication.protocol.ReplyStatus;
 import dev.tessaline.core.replication.protocol.RequestBatch;
 import dev.tessaline.core.replication.protocol.RequestKind;
 import dev.tessaline.core.replication.protocol.StateCache;
+import dev.tessaline.core.replication.protocol.TimedQuery;
 import dev.tessaline.core.replication.quorum.ReplySet;
 import dev.tessaline.core.replication.quorum.ReplySetCache;
 import dev.tessaline.core.replication.replica.Replica;
@@ -29,6 +31,7 @@ import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.core.time.ClusterClock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,7 +86,11 @@ public final class RoundTable {
         hedges = new HedgePolicy(
                 context.settings().minHedgeDelay(), context.settings().requestTimeout());
         outbox = new Outbox(
-                environment, transport, hedges, batch -> localReplica.serveBatch(batch, createLocalReceiver()));
+                environment,
+                transport,
+                hedges,
+                batch -> localReplica.serveBatch(batch, createLocalReceiver()),
+                this::addTime);
         router = new Router(outbox, context.localProcess(), context.cluster(), context.ranges(), states);
 
         rounds = new SequenceTable<>(environment.random().nextLong());
@@ -243,6 +250,16 @@ public final class RoundTable {
         roundTripCount++;
     }
 
+    int getLeaseExpiryCount() {
+        return localReplica.getLeaseGuard().getExpiryCount();
+    }
+
+    private Message addTime(Message query) {
+        return isActive(FeatureLevel.LEVEL_5)
+                ? new TimedQuery(query, context.clusterClock().getAdvertisedTimeMillis())
+                : query;
+    }
+
     private Receiver createReceiver(Sender sender) {
         return new Receiver(sender.getNodeId(), sender.getStamp().processId());
     }
@@ -325,6 +342,9 @@ public final class RoundTable {
             if (replyGroup == null) {
                 replyGroup = new Object();
                 var _ = outbox.updateTime();
+                if (reply.getTimeMillis() != ClusterClock.NO_PEER_TIME) {
+                    localReplica.getLeaseGuard().checkTime(node, reply.getTimeMillis());
+                }
             }
             refused |= reply.getStatus() == ReplyStatus.STORAGE_FAILED
                     || (reply.getStatus() == ReplyStatus.NOT_OWNER

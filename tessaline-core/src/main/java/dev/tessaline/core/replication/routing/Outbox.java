@@ -1,6 +1,7 @@
 package dev.tessaline.core.replication.routing;
 
 import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.messaging.Message;
 import dev.tessaline.core.messaging.Transport;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.protocol.RequestBatch;
@@ -12,6 +13,7 @@ import dev.tessaline.core.runtime.Metrics;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /**
  * Sends the requests of one data loop at the end of each turn, as one batch per {@link RequestQueue}, and reads the clock once per
@@ -26,6 +28,7 @@ public final class Outbox {
     private final Transport transport;
     private final HedgePolicy hedges;
     private final Consumer<RequestBatch> localReplica;
+    private final UnaryOperator<Message> addTime;
     private final Runnable turnEnd = this::finishTurn;
     private final Metrics.Counter sentBatches;
     private final Metrics.Counter sentRequests;
@@ -39,14 +42,19 @@ public final class Outbox {
     private boolean turnOpen;
     private boolean timerScheduled;
 
-    /** {@code localReplica} serves the batches for this node. */
+    /** {@code localReplica} serves the batches for this node, and {@code addTime} completes the queries and scans for the others. */
     public Outbox(
-            Environment environment, Transport transport, HedgePolicy hedges, Consumer<RequestBatch> localReplica) {
+            Environment environment,
+            Transport transport,
+            HedgePolicy hedges,
+            Consumer<RequestBatch> localReplica,
+            UnaryOperator<Message> addTime) {
         this.loop = environment.loop();
         this.clock = environment.clock();
         this.transport = transport;
         this.hedges = hedges;
         this.localReplica = localReplica;
+        this.addTime = addTime;
         Metrics metrics = environment.metrics();
         sentBatches = metrics.registerCounter("coordinator_batches", "Batches of queries or stores sent to peers.");
         sentRequests = metrics.registerCounter("coordinator_batched_requests", "Queries and stores in those batches.");
@@ -70,7 +78,7 @@ public final class Outbox {
 
     /** Sends {@code request} as a message by itself, outside any window. */
     public void sendRequest(Peer remotePeer, ReplicaRequest request) {
-        transport.send(Lane.DATA, remotePeer.getMember().address(), request);
+        transport.send(Lane.DATA, remotePeer.getMember().address(), addTime.apply(request));
         transport.reportLoad(1, hedges.getMeanRoundTripNanos());
     }
 
@@ -95,7 +103,10 @@ public final class Outbox {
         if (peer.isLocal()) {
             localReplica.accept(batch);
         } else {
-            transport.send(Lane.DATA, peer.getMember().address(), batch);
+            transport.send(
+                    Lane.DATA,
+                    peer.getMember().address(),
+                    batch.getKind() == RequestKind.QUERY ? addTime.apply(batch) : batch);
             transport.reportLoad(batch.getRequestCount(), hedges.getMeanRoundTripNanos());
             sentBatches.increment();
             sentRequests.add(batch.getRequestCount());

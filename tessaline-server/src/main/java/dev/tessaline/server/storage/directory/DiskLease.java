@@ -19,6 +19,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,6 +63,7 @@ public final class DiskLease implements Closeable {
             Arena.ofAuto().allocate(BLOCK_BYTES, BLOCK_BYTES).asByteBuffer();
     private final Thread prober =
             Thread.ofPlatform().name("disk-lease").daemon().unstarted(this::probeUntilClosed);
+    private final AtomicLong expiryCount = new AtomicLong();
     private volatile Time renewalTime;
     private volatile boolean closed;
     private volatile boolean revoked;
@@ -73,7 +75,7 @@ public final class DiskLease implements Closeable {
     private boolean lapseLogged;
 
     /** The wall clock covers a suspension, and the pause of a virtual machine, which the monotonic clock may omit. */
-    private record Time(long monotonicNanos, long wallMicros) {}
+    private record Time(long monotonicNanos, long wallMicros, long expiryCount) {}
 
     /** The caller has locked {@code directory}. */
     public DiskLease(DataDirectory directory, DiskProof proof, Clock clock) throws IOException {
@@ -101,7 +103,14 @@ public final class DiskLease implements Closeable {
         Time renewal = renewalTime;
         return clock.getTimeNanos() - renewal.monotonicNanos() <= LIFETIME_NANOS
                 && clock.getWallTimeMicros() - renewal.wallMicros() <= LIFETIME_NANOS / 1000
+                && renewal.expiryCount() == expiryCount.get()
                 && !revoked;
+    }
+
+    /** Ends the lease until a probe has succeeded that starts after this call. It does not block. */
+    public void expire() {
+        expiryCount.incrementAndGet();
+        LockSupport.unpark(prober);
     }
 
     /** Returns whether another process has opened the volume since this one, which must then never write to it again. */
@@ -120,7 +129,7 @@ public final class DiskLease implements Closeable {
         return new StorageException(
                 revoked
                         ? "another process has opened the volume of " + path
-                        : "no write to %s has succeeded for %d s, so its volume may be in use on another machine"
+                        : "no write to %s has succeeded for %d s or since a step of the time, so its volume may be in use on another machine"
                                 .formatted(path, DiskFreshness.PROOF_LIFETIME.toSeconds()));
     }
 
@@ -220,6 +229,6 @@ public final class DiskLease implements Closeable {
     }
 
     private Time readTime() {
-        return new Time(clock.getTimeNanos(), clock.getWallTimeMicros());
+        return new Time(clock.getTimeNanos(), clock.getWallTimeMicros(), expiryCount.get());
     }
 }

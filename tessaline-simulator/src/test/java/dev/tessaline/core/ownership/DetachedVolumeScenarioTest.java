@@ -1,0 +1,134 @@
+package dev.tessaline.core.ownership;
+
+import static dev.tessaline.core.ownership.OwnershipScenario.KEY;
+import static dev.tessaline.core.ownership.OwnershipScenario.READ_CLOCKS_TYPE;
+import static dev.tessaline.core.ownership.OwnershipScenario.TOKEN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.node.status.ConfirmationOutcome;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.simulator.client.Call;
+import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.environment.NetworkRule;
+import dev.tessaline.simulator.node.SimulatedNode;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The machine of rack a's owner is paused with all its clocks, while its process runs and its volume is used elsewhere. */
+class DetachedVolumeScenarioTest {
+    private final OwnershipScenario scenario = new OwnershipScenario(6);
+    private final SimulatedCluster cluster = scenario.cluster;
+    private final SimulatedNode pausedOwner = scenario.ownerA;
+    private final SimulatedNode laggingOwner = scenario.ownerB;
+    private boolean othersTellTheTime;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resumedProcessDoesNotAnswerTheReadOfAPeer(boolean hasLearnedTheTime) {
+        writeElsewhereDuringPause().run();
+        if (hasLearnedTheTime) {
+            cluster.runFor(Duration.ofSeconds(10));
+        } else {
+            dropDatagramsOf(pausedOwner);
+        }
+
+        for (int attempt = 0; attempt < 5; attempt++) {
+            scenario.assertKeyIsRefused(laggingOwner);
+        }
+    }
+
+    @Test
+    void resumedProcessDoesNotAnswerTheScanOfAPeer() {
+        Runnable resume = writeElsewhereDuringPause();
+        dropDatagramsOf(pausedOwner);
+        resume.run();
+
+        Call scan = cluster.awaitReply(cluster.getClient().startScan(laggingOwner, TOKEN, 1));
+
+        assertThat(scan.isSuccessful()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resumedProcessDoesNotAnswerItsOwnRead(boolean readsClocks) {
+        writeElsewhereDuringPause().run();
+        if (!readsClocks) {
+            dropDatagramsOf(pausedOwner);
+        }
+
+        for (int attempt = 0; attempt < 5; attempt++) {
+            scenario.assertKeyIsRefused(pausedOwner);
+        }
+    }
+
+    /** The local reply precedes the correction of the time, and the peer's reply then agrees with that time. */
+    @Test
+    void resumedProcessDiscardsItsOwnReplyFromBeforeItLearnedTheTime() {
+        othersTellTheTime = true;
+        writeElsewhereDuringPause().run();
+        NetworkRule clockReadings = dropDatagramsOf(pausedOwner);
+        NetworkRule replies = scenario.network.hold(
+                packet -> packet.lane() == Lane.DATA && packet.source().equals(laggingOwner.getHost()));
+        Call read = cluster.getClient().startGet(pausedOwner, Key.of(KEY));
+        cluster.runUntil("the peer has replied", () -> replies.getMatchCount() > 0);
+
+        clockReadings.remove();
+        pausedOwner.getHost().setClockSkew(Duration.ZERO);
+        cluster.runUntil(
+                "the time is exact",
+                () -> pausedOwner.getNode().getClusterClock().getTime().isExact());
+        assertThat(read.isDone()).isFalse();
+        replies.release();
+
+        assertThat(cluster.awaitReply(read).isSuccessful()).isFalse();
+    }
+
+    @Test
+    void resumedProcessWithItsVolumeServesBesideADeadRack() {
+        int valueId = scenario.writeKey(pausedOwner);
+        Runnable resume = pausedOwner.getHost().suspendWithWallClock();
+        cluster.runFor(Duration.ofMinutes(1));
+        scenario.ownerC.crash();
+        resume.run();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.get(laggingOwner.getName(), KEY).getValueId()).isEqualTo(valueId);
+    }
+
+    /** Leaves a write only on unreachable nodes, and returns the action that resumes the former machine. */
+    private Runnable writeElsewhereDuringPause() {
+        scenario.writeKey(pausedOwner);
+        cluster.getLiveness().awaitReplicasConverged();
+        scenario.assertReadable(laggingOwner, scenario.writeKeys(pausedOwner));
+        Runnable resume = pausedOwner.getHost().suspendWithWallClock();
+        NetworkRule pausedLink = cluster.partition(pausedOwner.getName());
+        NetworkRule laggingLink = cluster.partition(laggingOwner.getName());
+        pausedOwner.getDisk().detach();
+        SimulatedNode successor =
+                cluster.getNodes().addClone(pausedOwner, pausedOwner.getDisk().getImage());
+        successor.start();
+        cluster.runUntil("the volume runs elsewhere", successor::isMember);
+        cluster.runFor(Duration.ofSeconds(3));
+        cluster.<ConfirmationOutcome>runCommand(
+                "confirm-disk", callback -> successor.getAdmin().confirmDisk(pausedOwner.getName(), callback));
+        scenario.awaitVoting(successor);
+        scenario.writeKey(successor);
+
+        successor.crash();
+        scenario.network.drop(
+                packet -> !(packet.involvesHost(pausedOwner.getHost()) && packet.involvesHost(laggingOwner.getHost()))
+                        && !(othersTellTheTime && packet.requestType() == READ_CLOCKS_TYPE));
+        return () -> {
+            pausedLink.remove();
+            laggingLink.remove();
+            resume.run();
+        };
+    }
+
+    private NetworkRule dropDatagramsOf(SimulatedNode node) {
+        return scenario.network.drop(packet -> packet.lane() == Lane.DATAGRAM && packet.involvesHost(node.getHost()));
+    }
+}
