@@ -176,6 +176,41 @@ class BackupIT {
     }
 
     @Test
+    void theResultsOfConditionalWritesKeepTheirTimesInARestoredCluster() throws Exception {
+        startCluster(4);
+        Path file = Files.writeString(
+                directory.resolve("keys.jsonl"),
+                "{\"key\":\"imported\",\"value\":\"good\",\"event_time_ms\":%d}\n".formatted(EVENT_TIME_MILLIS));
+        try (Jedis jedis = connect(cluster.getNode(0))) {
+            jedis.incrBy("counter", 5);
+            sendReport(jedis, "deleted", EVENT_TIME_MILLIS, "bad");
+            jedis.del("deleted");
+        }
+        runTessaline("import", file, formatHostFlag(cluster.getNode(0))).assertSuccess();
+        runBackup("create").assertSuccess();
+        cluster.close();
+        startCluster(3);
+
+        runBackup("restore").assertSuccess();
+
+        assertThat(runTessaline("export", formatHostFlag(cluster.getNode(0))).assertSuccess())
+                .contains(Files.readString(file).strip());
+        try (Jedis jedis = connect(cluster.getNode(0))) {
+            sendReport(jedis, "deleted", EVENT_TIME_MILLIS + 1, "late");
+            sendReport(jedis, "imported", EVENT_TIME_MILLIS + 1, "later");
+            assertThat(jedis.mget("deleted", "imported")).containsExactly(null, "later");
+            assertThat(jedis.incr("counter")).isEqualTo(6);
+
+            String after = "--changed-after=" + Instant.ofEpochMilli(EVENT_TIME_MILLIS);
+            String before = "--changed-before=" + Instant.ofEpochMilli(EVENT_TIME_MILLIS + 1000);
+            runBackup("restore", "--match=*", after, before).assertFailure(1, "--accept-unknown-write-times");
+            runBackup("restore", "--match=*", after, before, "--accept-unknown-write-times")
+                    .assertSuccess();
+            assertThat(jedis.mget("imported", "counter")).containsExactly("good", "6");
+        }
+    }
+
+    @Test
     void anInterruptedRestoreRefusesReadsUntilItIsAbandoned() throws Exception {
         startCluster(4);
         BackupData.writeKeys(cluster.getNode(0));

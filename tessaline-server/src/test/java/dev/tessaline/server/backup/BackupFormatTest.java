@@ -241,7 +241,31 @@ class BackupFormatTest {
         records.put(Key.of("expiring"), new VersionedValue(new Version(5, 6), "value".getBytes(UTF_8), 1234));
         records.put(Key.of("empty"), createValue(1, 0));
         records.put(Key.of("retired"), PERMANENT_TOMBSTONE);
-        Path root = Path.of("src/test/resources/backup-format-1");
+
+        assertStoredBackupIsReadAndReused("backup-format-1");
+    }
+
+    @Test
+    void aStoredBackupOfFormat2IsReadAndReused() throws IOException {
+        var ballot = new Version(9_000_500, WriteKind.MERGED_WITH_REPORT.createWriteId(2));
+        var restored = new WriteInfo(
+                new Version(7000, Long.MIN_VALUE + 3), true, OptionalLong.of(5), 9_000_000, OptionalLong.of(7000));
+        var deleted = new WriteInfo(
+                Version.createFloor(9_000_100), false, OptionalLong.empty(), 9_000_100, OptionalLong.empty());
+        records.put(
+                Key.of("restored"),
+                new VersionedValue(
+                        ballot, "value".getBytes(UTF_8), 1234, new RecordExtension(Version.NONE, restored, null)));
+        records.put(
+                Key.of("deleted"),
+                VersionedValue.createTombstone(ballot).withExtension(new RecordExtension(Version.NONE, deleted, null)));
+        records.put(Key.of("blind"), createValue(1, 3));
+
+        assertStoredBackupIsReadAndReused("backup-format-2");
+    }
+
+    private void assertStoredBackupIsReadAndReused(String directoryName) throws IOException {
+        Path root = Path.of("src/test/resources", directoryName);
         try (Stream<Path> paths = Files.walk(root)) {
             for (Path file : paths.filter(Files::isRegularFile).toList()) {
                 store.files.put(root.relativize(file).toString(), Files.readAllBytes(file));
