@@ -9,3 +9,5 @@ Found by a model tester of import and export. 0.5.0 has it too.
 **Cost.** Up to 64 MiB of the command's heap. Such a pipe is still limited to about 20 MB/s (computed).
 
 **Test.** `ReadAheadStreamTest.anImportReadsItsInputWhileItWaits` timed out before the fix.
+
+**Since 0.7.0.** An import [no longer waits](jobs-on-proposals.md), so the read-ahead and its test are deleted.

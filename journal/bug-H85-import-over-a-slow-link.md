@@ -6,4 +6,6 @@
 
 **Cause,** by reading. An import command is split only after its store. On such a key the reserving step takes up to six round trips, within one timeout of 1.8 s.
 
-**Test.** `ImportTest.aReportIsImportedWithAOneWayDelayOf150MillisAfterAFutureReport` is expected to fail.
+**Test.** `ImportTest.aReportIsImportedWithAOneWayDelayOf150MillisAfterAFutureReport` was expected to fail.
+
+**Since 0.7.0.** The write of an import is [one proposal](jobs-on-proposals.md) on any key, and the test passes.

@@ -53,3 +53,5 @@ A batch of query replies grows by 8 bytes once the node has a fence.
 
 `EndedJobTest`: `aValueRejectsTheReportsFromBeforeItsJob`, `aReportKeepsItsEventTime`, `theTimesOfARestoreFindTheValueOfAnImport`, and the cases in which
 cluster time steps back, also after an overlapping `SET`, a restart of all replicas, or their moves. The simulated `RestoreClient` now writes during jobs, and sends a report between a job and a `SET`. `ENDED_RESTORE` is unchanged.
+
+**Since 0.7.0.** Jobs are [proposals](jobs-on-proposals.md), whose floor and write time are apart from their version. The backdating and the reservations are deleted.

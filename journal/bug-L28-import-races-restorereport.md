@@ -23,4 +23,6 @@ The restore's case has the same form. Its last read precedes the report, and its
 **Cost.** None. An earlier `RESTOREREPORT` no longer defeats the delayed store of an ended job's later report; like any report, it is ordered by event time.
 
 **Tests.** In `EndedJobTest`, five cases of `eventTimesDecideBetweenAnImportAndAConcurrentRestoreReport` failed before the fix, and so did `anImportOfALaterValueBeatsAReportThatIsRestoredBeforeItsStore`.
-`anImportAfterAnInterruptedJobLeavesALaterReportThatIsRestoredConcurrently` and `aReportThatIsRestoredBetweenTheLastReadAndTheStoreOfALimitedRestoreStays` are expected to fail.
+`anImportAfterAnInterruptedJobLeavesALaterReportThatIsRestoredConcurrently` and `aReportThatIsRestoredBetweenTheLastReadAndTheStoreOfALimitedRestoreStays` were expected to fail.
+
+**Since 0.7.0.** Both are [proposals](jobs-on-proposals.md), so each compares and writes atomically. The two tests pass in `ConcurrentJobTest`.

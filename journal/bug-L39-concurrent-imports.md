@@ -10,7 +10,7 @@ If another job has an earlier report above its record, it reserves and stores ag
 **Rejected.** Staying below a later report's reservation would let an ended job replace a later import. Waiting for the reservation to close needs a timeout.
 
 **Limits.** If the later record is stored between the other import's read and its store, a read can return the earlier report until the second store. If the import of the later record is interrupted then, it has to be repeated.
-To hide that state, the store would have to be conditional, or a read would have to wait for a job that may have ended. `noReadFindsTheEarlierReportOfAConcurrentImportAfterTheLaterOne` is expected to fail.
+To hide that state, the store would have to be conditional, or a read would have to wait for a job that may have ended. `noReadFindsTheEarlierReportOfAConcurrentImportAfterTheLaterOne` was expected to fail.
 
 **Restores.** `restore --match` at first had no read after its store, so a concurrent import of an earlier report replaced its value. It now makes the same check (`JobRead.isOvertakenByEarlierJob`), unless it deletes the key, which an import may undo.
 
@@ -30,3 +30,5 @@ One command had up to seven round trips under one deadline. Through a proxy that
 At 150 ms the reports failed with exit code 1 after a minute, which 0.5.0 imported. They passed with `--request-timeout-ms 4000`, and [a slow command is now split](bug-import-between-distant-nodes.md).
 
 **Tests.** The four cases of `EndedJobTest.twoConcurrentImportsEndWithTheLaterRecord` failed before the fix, and so did those of `aRestoreAndAConcurrentImportEndWithTheLaterRecordOfTheBackup`, and `aRestoreBeatsAConcurrentImportOfAnEarlierReport`. `aLateImportLeavesAnEarlierReportThatAClientHasRestoredAfterADelete` guards against a second store over a client's write.
+
+**Since 0.7.0.** The store is conditional, since imports are [proposals](jobs-on-proposals.md). The test passes in `ConcurrentJobTest`.

@@ -22,4 +22,6 @@ A fix must keep something for good, in the record or beside it:
 | A marker in the write id | It allows only the refusal, takes unique bits too, and matches some ids of earlier releases. |
 
 **Tests.** `EndedJobTest.theTimesOfARestoreFindAWriteAboveAFarFutureTimestampByItsTrueTime`, `aRestoreNamesAKeyWhoseDateAnInterruptedRestoreHasReplaced` and
-`aRestoreNamesAKeyWithoutReportsThatWasWrittenShortlyBeforeItsTimestamp`. `theTimesOfARestoreFindASetOfAKeyWithoutReportsAfterItsFutureTimestampHasPassed` is expected to fail.
+`aRestoreNamesAKeyWithoutReportsThatWasWrittenShortlyBeforeItsTimestamp`. `theTimesOfARestoreFindASetOfAKeyWithoutReportsAfterItsFutureTimestampHasPassed` was expected to fail.
+
+**Since 0.7.0.** The record of each write [holds its write time](jobs-on-proposals.md), so no key is left undecided. The cases pass in `RestoreSelectionTest`.

@@ -16,6 +16,8 @@ That command reads the same records as after one killed import, so a local rule 
 | Refuse beside an open reservation | Every replay after one killed import would fail until that import is repeated. |
 
 A fix needs a new mark in the reservation, and a refusal that only another job or write ends.
-`theFirstOfTwoInterruptedJobsLosesToALaterRestoreReport` and `theSecondOfTwoInterruptedJobsLosesToALaterRestoreReport` are expected to fail. `theLaterOfTwoRestoredReportsWinsAlthoughAnImportIsKilledBetweenThem` failed under the first rule.
+`theFirstOfTwoInterruptedJobsLosesToALaterRestoreReport` and `theSecondOfTwoInterruptedJobsLosesToALaterRestoreReport` were expected to fail. `theLaterOfTwoRestoredReportsWinsAlthoughAnImportIsKilledBetweenThem` failed under the first rule.
 
 **Test.** `EndedJobTest.aRestoreReportAfterAKilledImportHidesNoLaterReport`.
+
+**Since 0.7.0.** Jobs are [proposals](jobs-on-proposals.md) and reserve nothing. The two tests pass in `EndedJobTest`.

@@ -1,4 +1,4 @@
-# L70: values of an interrupted import appear after its undo (partly open)
+# L70: values of an interrupted import appear after its undo
 
 A lead of a model tester of backups, reproduced on real processes: the node of an import was cut off, `restore --match` enclosed the import and exited with 0, and 128 of 10,000 keys got the import's value when the node returned.
 
@@ -15,4 +15,6 @@ An `UNCERTAIN` write of a client has no reservation, and can appear likewise. Tw
 **Cost.** While a node is DOWN, any unfinished write of a matching key that the times exclude gives exit code 1, also one of a job outside the times. All selected keys are restored first.
 
 **Tests.** `RestoreSelectionTest.aRestoreCountsAKeyThatAnInterruptedImportMayStillStoreAndItsRepetitionUndoesThatStore` and `BackupRestoreCommandTest.unfinishedWritesFailTheCommandOnlyWhileANodeIsDown`.
-`RestoreSelectionTest.theDelayedStoreOfAnImportDoesNotAppearAfterARestoreThatEnclosesIt` is expected to fail.
+`RestoreSelectionTest.theDelayedStoreOfAnImportDoesNotAppearAfterARestoreThatEnclosesIt` was expected to fail.
+
+**Since 0.7.0.** A restore [changes the revision](jobs-on-proposals.md) of every matching key and keeps its floor, so the warning is gone. That test passes, as does `theUncertainSetOfAnAbsentNodeDoesNotAppearAfterARestoreThatEnclosesIt`.

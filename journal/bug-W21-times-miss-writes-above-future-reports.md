@@ -21,4 +21,6 @@ A timestamp that is ahead by at most 1 s counts too, which is the tolerance of c
 
 **Tests.** The three cases of `EndedJobTest.theTimesOfARestoreFindAWriteAboveAFutureReportByItsTrueTime` failed before the fix. `theTimesOfARestoreLeaveALaterSetAboveAFutureReport` guards the other direction.
 `theTimesOfARestoreFindAValueAboveAFutureReportWhoseImportDiedAfterItsStore` and `aRestoreNamesAKeyWhoseWriteTimeAFailedSetHasReplaced` cover the later changes; before them, both keys stayed without a message.
-`FutureTimestampTest.theTimesOfARestoreFindASetFromBeforeAnUpgradeAfterItsFutureTimestampHasPassed` is expected to fail.
+`FutureTimestampTest.theTimesOfARestoreFindASetFromBeforeAnUpgradeAfterItsFutureTimestampHasPassed` was expected to fail.
+
+**Since 0.7.0.** The write time is [in the record](jobs-on-proposals.md), and the command refuses times from before the upgrade without a flag. See `FutureTimestampJobTest.theWriteTimesAreExactOnlyAfterTheFutureTimestampOfASetFromBeforeAnUpgrade`.

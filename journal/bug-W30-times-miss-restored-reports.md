@@ -22,9 +22,11 @@ An entry takes no part in the order of writes, so a lost one can only leave a ke
 **Rejected.** Selecting by the timestamp again brings back L36. One hidden key per version needs no read and has no race, but grows with every import.
 
 **What remains.** Two jobs that reserve one key within a round trip each replace the whole value, so the winner's entry can be lost. Closing that needs a conditional write, or that unbounded growth.
-`theTimesOfARestoreFindAReportThatTwoImportsWroteAtOnce` is expected to fail. The writes of jobs of 0.5.0 have no entry.
+`theTimesOfARestoreFindAReportThatTwoImportsWroteAtOnce` was expected to fail. The writes of jobs of 0.5.0 have no entry.
 
 **Cost.** One permanent hidden value of about 100 bytes for each key to which a job has written a report, or a value under `--changed-before`. Its read and store run beside the reservation. A restore with times reads it for each key that differs.
 
 **Tests.** In `EndedJobTest`, these failed before the fix: `theTimesOfARestoreFindTheReportOfAnEarlierRestore`, all cases of `aRestoreOfWrongBackupsIsCorrectedWithTheSameTimes` and of `onlyTimesThatEncloseAJobFindItsReportAfterLaterJobs`.
 `timesThatEncloseARestoreLeaveAReportThatWasReplayedAtItsTimestamp` guards the other direction. Two tests of the records that a finished job leaves now expect the hidden value after a report.
+
+**Since 0.7.0.** The times of a job are [in the record that it writes](jobs-on-proposals.md). The test passes in `RestoreSelectionTest`.

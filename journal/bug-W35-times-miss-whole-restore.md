@@ -13,3 +13,5 @@ The same backup, and a later backup of the restored cluster, cannot undo that re
 **Cost.** One request to each member for a command with `--changed-after`, and about 40 bytes in the description of a copy in a restored cluster, at feature level 4.
 
 **Tests.** `ClusterRestoreTest.timesThatEncloseTheRestoreOfAnotherBackupAreRefused` and `RestoreTest.theStartOfARestoreOutlastsRestartsAndItsNodes`. The first replaces an expected failure that required the keys to be selected.
+
+**Since 0.7.0.** Such a restore preceded the upgrade, and [earlier times need a flag](jobs-on-proposals.md#times-from-before-the-upgrade).

@@ -1,5 +1,7 @@
 # Writes of a job that has ended
 
+This is the design of releases 0.5.0 and 0.6.0. [Proposals](jobs-on-proposals.md) have replaced the reservations.
+
 ## Problem
 
 In 0.4.0, a node that was paused during `restore --match` went on with its batch after the command had ended, and 23-350 of 30,000 keys

@@ -1,0 +1,67 @@
+# Imports and restores as proposals
+
+## Problem
+
+A store of a job can arrive at any time after the job has ended, and must then replace no later write ([ended-jobs.md](ended-jobs.md)). Release 0.6.0 had no atomic update, so it emulated one:
+a hidden reservation per key, a durable fence per node, versions a few microseconds apart, reads before and after each store, and two more hidden records for the times of `restore --match`.
+Over twenty files named `bug-*` here are fixes of that emulation, and the README still listed six ways in which it gave a wrong answer. Ten tests of jobs were expected to fail.
+
+## Decision
+
+`JobUpdate` has the whole protocol, and `RecordImport` and `KeyReplacement` only say what to write.
+
+1. A first update plans the write, changes nothing, and returns a ticket: the key's revision, a request id and the cluster time.
+2. The command proves that it still runs, by a permit or by sending the ticket back.
+3. A second update writes if the key still has that revision.
+
+The job's end follows step 2, so every later write follows the read and changes the revision. No clock takes part. The revision is in `records/`, so it survives what the records survive.
+
+If the revision has changed, the second update decides in the same call:
+
+| The key shows | Outcome |
+|---|---|
+| The request id | An earlier attempt was applied; done |
+| A blind write since the read that would have replaced the job's | Done. The job's write counts as made just before it. |
+| Anything else | Plan again, and return a new ticket; an error after 500 |
+
+The second row is needed because a blind write erases the change history. Without it, a resent write could replace the `SET` of a client that had already read the job's value. It also lets a job finish on a key that clients keep setting.
+It compares timestamps, but only to choose between two outcomes that are both valid for a running job.
+
+`restore --match` also proposes the unchanged state of every key that it leaves. That changes the revision and raises the version, so neither an ended job's write nor an `UNCERTAIN` write on an absent node appears later.
+A late copy of such a proposal is harmless, so it needs no permit. An import does the same for a report that the key already holds.
+
+## Options
+
+These were decided by argument; only the chosen ones were built.
+
+| Option | Why not |
+|---|---|
+| The request id check of the coordinator, as for a client | It records a failed condition as a change, so three jobs on one key can outdate each other's revisions forever (`importsOfOneKeyThatRunInLockstepEndOneAfterTheOther`). After a blind write it answers every resend with `UNCERTAIN`. |
+| No request id; recognize the write by its value and time | An `APPEND` between two attempts hides it, and the resend would undo that. |
+| Date the write when it is applied | The delayed write of a killed import would have a time after the import, which times that enclose the import miss. It has the time of its read instead. |
+| Keep backdating by 3 s | It only kept a job's version below that of a concurrent `SET`. The floor is now apart from the version. Its removal ends the wait at the start of each job, and the 64 MiB read-ahead of [H77](bug-H77-import-stalls-live-export.md). |
+| Let a late report below the planned floor count as no conflict | A blind report erases the history, so it could hide a later restore from an ended job. Only clocks would exclude that. |
+
+## Backups
+
+Format 2 stores each record's floor, event time and write times. It omits promises, placeholders and change histories, and its fingerprints ignore the promise, so a prepare does not make the next backup write a value again.
+
+Reading a backup needs no proposal. A node merges the range from one other voter, so it holds the higher version of a query quorum. An acknowledged write had the votes of two replicas, so every higher ballot was prepared after it and
+descends from it or from a later blind write. An open promise hides nothing. The price is that a backup can hold the accept of an overlapping command that later lost.
+
+A whole restore moves each proposal's version down to the timestamp of its floor. Reports may arrive during the restore and merge by version alone, and the ballot would hide one that is above the floor.
+
+## Times from before the upgrade
+
+The job times and write times of 0.6.0 were hidden records, which level 5 drops. So `restore --match` refuses earlier times without `--accept-unknown-write-times`. That also covers whole restores by releases before 0.6.0 ([W35](bug-W35-times-miss-whole-restore.md)).
+Two cases go beyond the time at which the cluster reached level 5:
+
+- A `SET` above a future report counted as made at that report's time, so the bound is later by the limit on event times.
+- A new cluster can be restored from an old backup. It knows only that backup's id, so it refuses a `--changed-after` before any backup that it was restored from.
+
+## Limits
+
+- A key that changes between every read and write fails the job after 500 attempts, unless those changes are blind `SET`s or current reports.
+- A resent write applies twice if eight proposals, or a `DEL` and its purge, came between its attempts. Both attempts are within the job's run.
+- A restore rewrites every matching key, so the next backup does too.
+- A running import of a report now replaces an earlier report that a client restores between its read and its write. 0.6.0 kept the client's if a `DEL` preceded it. Both orders are valid.
