@@ -104,7 +104,7 @@ final class ScenarioLoad {
         }
     }
 
-    /** Releases before 0.5.0 have no such metric, and always accept all slots. */
+    /** Releases before 0.5.0, from which {@code upgrade} may start, have no such metric. */
     private static boolean hasFullShare(NodeProcess node) throws InterruptedException {
         return NodeHttp.fetchBody(node.getAddress(), "/metrics").stream()
                 .flatMap(String::lines)

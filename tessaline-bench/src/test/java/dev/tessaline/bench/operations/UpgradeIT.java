@@ -2,6 +2,8 @@ package dev.tessaline.bench.operations;
 
 import static dev.tessaline.bench.operations.ProgramResult.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static redis.clients.jedis.util.SafeEncoder.encode;
 
 import dev.tessaline.bench.cluster.ClusterSettings;
 import dev.tessaline.bench.cluster.Commands;
@@ -14,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -26,12 +29,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import redis.clients.jedis.Jedis;
 
-/** Upgrades clusters of real processes of releases 0.3.0 to 0.5.0, which it builds from the repository's history. */
+/** Upgrades clusters of real processes of releases 0.3.0 to 0.6.0, which it builds from the repository's history. */
 @Tag("external")
 class UpgradeIT {
+    private static final String RAISE_MESSAGE = "feature level 5, which is now active";
+
     private static String release3Launcher;
     private static String release4Launcher;
     private static String release5Launcher;
+    private static String release6Launcher;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
@@ -41,29 +47,34 @@ class UpgradeIT {
         release3Launcher = buildCommit("4108232");
         release4Launcher = buildCommit("eb2553b");
         release5Launcher = buildCommit("d7bc246f");
+        release6Launcher = buildCommit("4030313c");
     }
 
     @Test
     void rollingUpgradeUnderLoadFailsNoRequest() throws Exception {
-        runUpgrade("kill-node", "--launcher", release4Launcher);
-    }
-
-    @Test
-    void rollingUpgradeFromThePreviousReleaseUnderLoadFailsNoRequest() throws Exception {
-        runUpgrade("kill-node", "--launcher", release5Launcher);
+        runUpgrade("kill-node", "--launcher", release6Launcher);
     }
 
     @Test
     void rollingUpgradeOfIndependentTokensAndRebalanceUnderLoadFailNoRequest() throws Exception {
-        runUpgrade("kill-node", "rebalance", "--launcher", release3Launcher, "--upgrade-through", release4Launcher);
+        runUpgrade(
+                "kill-node",
+                "rebalance",
+                "--launcher",
+                release3Launcher,
+                "--upgrade-through",
+                release4Launcher,
+                "--upgrade-through",
+                release6Launcher);
 
         assertThat(listLogFiles()).allSatisfy(file -> assertThat(file).content().contains("selected token sets"));
     }
 
-    @Test
-    void clusterAtLevel1IsRefusedUntilAllItsNodesStop() throws Exception {
-        try (LocalCluster cluster =
-                LocalCluster.start(ClusterSettings.createSmall(directory).withLauncher(release3Launcher), 3)) {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void clusterBelowLevel4IsRefusedUntilAllItsNodesStop(int oldLevel) throws Exception {
+        String oldLauncher = oldLevel == 1 ? release3Launcher : release5Launcher;
+        try (LocalCluster cluster = startCluster(oldLauncher)) {
             NodeProcess first = cluster.getNode(0);
             try (Jedis client = connect(first)) {
                 client.set("vehicle", "written by the old release");
@@ -74,10 +85,10 @@ class UpgradeIT {
                 node.setLauncher(Commands.getLauncher());
                 node.start();
                 assertThat(node.awaitExit(TIMEOUT)).isEqualTo(2);
-                assertThat(node.getLogFile()).content().contains("upgrade every member to 0.4.0 first");
+                assertThat(node.getLogFile()).content().contains("upgrade every member to 0.6.0 first");
             }
             cluster.retireNode(joiner);
-            first.setLauncher(release3Launcher);
+            first.setLauncher(oldLauncher);
             first.start();
             cluster.waitUntilSettled(TIMEOUT);
 
@@ -85,54 +96,103 @@ class UpgradeIT {
             cluster.getNodes().forEach(node -> node.setLauncher(Commands.getLauncher()));
             cluster.startStoppedNodes();
             cluster.waitUntilSettled(TIMEOUT);
-            waitUntilLogged(first, "feature level 4, which is now active");
+            waitUntilLogged(first, RAISE_MESSAGE);
             try (Jedis client = connect(first)) {
                 assertThat(client.get("vehicle")).isEqualTo("written by the old release");
             }
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void oldReleaseRunsAgainOnlyUntilTheLevelRises(int oldLevel) throws Exception {
-        String oldLauncher = oldLevel == 2 ? release4Launcher : release5Launcher;
-        try (LocalCluster cluster =
-                LocalCluster.start(ClusterSettings.createSmall(directory).withLauncher(oldLauncher), 3)) {
+    @Test
+    void oldReleaseRunsAgainOnlyUntilTheLevelRises() throws Exception {
+        try (LocalCluster cluster = startCluster(release6Launcher)) {
             NodeProcess first = cluster.getNode(0);
             restartNode(cluster, first, Commands.getLauncher());
             try (Jedis client = connect(first)) {
                 client.set("vehicle", "written by the new release");
+                client.mset("deleted", "value", "unlinked", "value");
+                assertThat(client.del("deleted", "absent")).isOne();
+                assertThat(client.unlink("unlinked", "absent")).isOne();
+                runCommand(client, "SETNEWER", "ahead", getFutureTimeMillis(), "report");
+                client.set("ahead", "above a report that is ahead");
+                assertThatThrownBy(() -> client.incr("counter")).hasMessageContaining("upgrade");
             }
 
-            restartNode(cluster, first, oldLauncher);
+            restartNode(cluster, first, release6Launcher);
             assertThat(first.getDataDirectory().resolve("damaged")).doesNotExist();
             try (Jedis client = connect(first)) {
                 assertThat(client.get("vehicle")).isEqualTo("written by the new release");
+                assertThat(client.mget("deleted", "unlinked", "counter")).containsOnlyNulls();
+                assertThat(client.get("ahead")).isEqualTo("above a report that is ahead");
             }
 
             for (NodeProcess node : cluster.getNodes()) {
                 restartNode(cluster, node, Commands.getLauncher());
             }
-            waitUntilLogged(first, "feature level 4, which is now active");
+            waitUntilLogged(first, RAISE_MESSAGE);
             NodeProcess oldJoiner = cluster.addNode("r1");
             oldJoiner.start();
-            waitUntilLogged(oldJoiner, "supports feature levels 1 to %d, got 4; upgrade this node".formatted(oldLevel));
+            waitUntilLogged(oldJoiner, "supports feature levels 1 to 4, got 5; upgrade this node");
 
             first.terminate();
-            first.setLauncher(oldLauncher);
+            first.setLauncher(release6Launcher);
             first.start();
             assertThat(first.awaitExit(TIMEOUT)).isOne();
-            assertThat(first.getLogFile()).content().contains("names the format 'tessaline-data 5'");
+            assertThat(first.getLogFile()).content().contains("names the format 'tessaline-data 6'");
+        }
+    }
+
+    @Test
+    void conditionalWritesAreLinearizableFromTheMomentThatTheLevelRises() throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(
+                        ClusterSettings.createSmall(directory).withLauncher(release6Launcher), 4);
+                var clients = new UpgradeClients()) {
+            for (NodeProcess node : cluster.getNodes()) {
+                restartNode(cluster, node, Commands.getLauncher());
+                clients.startClients(node);
+            }
+            Polling.waitUntil("each node has served increments", TIMEOUT, () -> clients.getMinIncrementCount() > 200);
+
+            clients.stopAndVerify();
+            assertThat(clients.getRefusalCount()).isPositive();
+        }
+    }
+
+    /** The import's second request stands for a store that was delayed beyond the end of its job. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void delayedImportThroughAnOldNodeReplacesNoWriteThroughANewOne(boolean reservesDuringUpgrade) throws Exception {
+        try (LocalCluster cluster = startCluster(release6Launcher);
+                Jedis oldClient = connect(cluster.getNode(2))) {
+            if (reservesDuringUpgrade) {
+                restartNode(cluster, cluster.getNode(0), Commands.getLauncher());
+            }
+            List<Consumer<Jedis>> checks = new ArrayList<>();
+            for (String eventTime : List.of("-1", getFutureTimeMillis())) {
+                for (String command : List.of("SET", "DEL", "UNLINK")) {
+                    String key = command + eventTime;
+                    byte[] reservation = (byte[]) importRecord(oldClient, key, new byte[0], eventTime);
+                    checks.add(newClient -> {
+                        boolean deletes = !command.equals("SET");
+                        runCommand(newClient, command, deletes ? new String[] {key} : new String[] {key, "later"});
+                        importRecord(oldClient, key, reservation, eventTime);
+                        assertThat(newClient.get(key)).as(key).isEqualTo(deletes ? null : "later");
+                    });
+                }
+            }
+            restartNode(cluster, cluster.getNode(0), Commands.getLauncher());
+            restartNode(cluster, cluster.getNode(1), Commands.getLauncher());
+
+            try (Jedis newClient = connect(cluster.getNode(0))) {
+                checks.forEach(check -> check.accept(newClient));
+            }
         }
     }
 
     /** The shell's functions map the manual's host names to the nodes, and hand each upgrade to this test. */
-    @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void loopOfTheManualUpgradesEveryNode(int oldLevel) throws Exception {
-        String oldLauncher = oldLevel == 2 ? release4Launcher : release5Launcher;
-        try (LocalCluster cluster =
-                LocalCluster.start(ClusterSettings.createSmall(directory).withLauncher(oldLauncher), 3)) {
+    @Test
+    void loopOfTheManualUpgradesEveryNode() throws Exception {
+        try (LocalCluster cluster = startCluster(release6Launcher)) {
             var script = new StringBuilder(
                     "ssh() { touch \"$1.requested\"; until [ -e \"$1.upgraded\" ]; do sleep 0.1; done; }\n");
             script.append("curl() { command curl --noproxy '*'");
@@ -158,7 +218,7 @@ class UpgradeIT {
                     Files.createFile(directory.resolve("node-%d.upgraded".formatted(index + 1)));
                 }
                 assertThat(shell.waitFor(TIMEOUT)).as("the loop ended").isTrue();
-                waitUntilLogged(cluster.getNode(0), "feature level 4, which is now active");
+                waitUntilLogged(cluster.getNode(0), RAISE_MESSAGE);
             } finally {
                 shell.destroyForcibly();
             }
@@ -170,6 +230,30 @@ class UpgradeIT {
                 .matcher(Files.readString(Path.of("../docs/operations.md")));
         assertThat(loop.find()).isTrue();
         return loop.group(1);
+    }
+
+    private LocalCluster startCluster(String launcher) throws Exception {
+        return LocalCluster.start(ClusterSettings.createSmall(directory).withLauncher(launcher), 3);
+    }
+
+    /** Returns an event time that is ahead, but within the default limit. */
+    private static String getFutureTimeMillis() {
+        return Long.toString(System.currentTimeMillis() + 240_000);
+    }
+
+    /** Sends one of the two requests by which the {@code import} of 0.6.0 writes a key. */
+    private static Object importRecord(Jedis client, String key, byte[] reservation, String eventTimeMillis) {
+        return client.sendCommand(
+                () -> encode("IMPORTRECORD"),
+                encode(key),
+                reservation,
+                encode("imported"),
+                encode(eventTimeMillis),
+                encode("-1"));
+    }
+
+    private static void runCommand(Jedis client, String name, String... arguments) {
+        client.sendCommand(() -> encode(name), arguments);
     }
 
     private static String buildCommit(String commit) throws Exception {
@@ -188,10 +272,7 @@ class UpgradeIT {
 
         assertThat(Commands.run(command)).contains("upgrade of n4", " 0 violations", "Passed.");
         for (Path file : listLogFiles()) {
-            assertThat(file)
-                    .content()
-                    .containsOnlyOnce("feature level 4, which is now active")
-                    .doesNotContain("rejected peer");
+            assertThat(file).content().containsOnlyOnce(RAISE_MESSAGE).doesNotContain("rejected peer");
         }
     }
 
