@@ -38,6 +38,7 @@ final class MixedWorkload {
     private static final int MAX_EVENT_LEAD_MILLIS = 10_000;
     private static final List<Long> INCREMENTS = List.of(1L, 1000L, 1_000_000L);
     private static final Set<Command> UNCONDITIONAL_COMMANDS = Set.of(Command.SET, Command.SETNEWER);
+    private static final Set<String> COMMANDS_OF_LEVEL_4 = Set.of("GET", "SCAN", "SET", "DEL", "SETNEWER");
     private static final Duration MAX_BURST_DURATION = Duration.ofMillis(128);
     private static final Duration MAX_RESEND_DELAY = Duration.ofSeconds(4);
     private static final Duration MAX_WATCH_DURATION = Duration.ofSeconds(32);
@@ -276,12 +277,16 @@ final class MixedWorkload {
                                     .requestTimeout()
                                     .toNanos()
                             / 2;
+            boolean needsUpgrade = !Connections.canPropose(coordinator) && !COMMANDS_OF_LEVEL_4.contains(name);
             call.addListener(() -> {
                 openCallCount--;
                 counts.merge("mixed %s %s".formatted(name, call.getOutcome()), 1L, Long::sum);
             });
             workload.trackCall(coordinator, call, () -> {
                 RequestException failure = call.getFailure();
+                if (needsUpgrade && failure != null && failure.getKind() == RequestException.Kind.ERR) {
+                    return true;
+                }
                 return failure != null
                         && failure.getKind() == RequestException.Kind.UNCERTAIN
                         && mayBeHidden.getAsBoolean()
