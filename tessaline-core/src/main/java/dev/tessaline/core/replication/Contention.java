@@ -22,14 +22,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class Contention {
     private static final long MIN_POLL_DELAY_NANOS = 200_000;
-    private static final int PREPARES_PER_OPEN_PROMISE = 4;
+    private static final int PREPARES_PER_OPEN_PROMISE = 8;
     private static final int MAX_BACKOFF_EXPONENT = 4;
 
     /** One open promise may take this part of the remaining time. */
     private static final int MAX_YIELD_DIVISOR = 4;
 
-    /** The ballot of a conditional write is one to two of these parts of the request timeout ahead of cluster time. */
+    /** The ballot of a conditional write is one to two steps ahead, which are at least this part of the request timeout. */
     private static final int LEAD_STEP_DIVISOR = 64;
+
+private static final int MAX_LEAD_STEP_FACTOR = 8;
 
     /** A ballot gains this part of its batch's age. That is too little for ballots to run away from cluster time. */
     private static final int AGE_DIVISOR = 1024;
@@ -43,11 +45,11 @@ final class Contention {
         private final RandomGenerator random;
         private final Metrics.Counter proposals;
         private final Metrics.Counter conflicts;
-        private final long leadStepMicros;
+        private final long minLeadStepMicros;
         private long meanPrepareNanos;
 
         Statistics(Environment environment, ReplicationSettings settings) {
-            leadStepMicros = Math.max(1, settings.requestTimeout().toNanos() / 1000 / LEAD_STEP_DIVISOR);
+            minLeadStepMicros = Math.max(1, settings.requestTimeout().toNanos() / 1000 / LEAD_STEP_DIVISOR);
             random = environment.random();
             proposals = environment
                     .metrics()
@@ -57,7 +59,16 @@ final class Contention {
                     .metrics()
                     .registerCounter(
                             "coordinator_conflicts", "Prepares and stores that another proposal of their key outbid.");
-        }
+}
+
+/** A step doubles while prepares are slow. Coordinators mostly agree on it, and their steps end together. */
+private long getLeadStepMicros() {
+int factor = 1;
+while (factor < MAX_LEAD_STEP_FACTOR && factor * minLeadStepMicros < PREPARES_PER_OPEN_PROMISE * meanPrepareNanos / 1000) {
+factor *= 2;
+}
+return factor * minLeadStepMicros;
+}
     }
 
     private final Statistics statistics;
@@ -97,7 +108,7 @@ final class Contention {
         return remainingNanos <= 0
                 ? null
                 : Duration.ofNanos(Math.min(
-                        remainingNanos, drawNanos(Math.max(MIN_POLL_DELAY_NANOS, statistics.meanPrepareNanos))));
+                        remainingNanos, drawNanos(Math.max(MIN_POLL_DELAY_NANOS, statistics.meanPrepareNanos / 2))));
     }
 
     /**
@@ -109,7 +120,7 @@ final class Contention {
     long startPrepare(long aboveMicros, long timeMicros, long nowNanos, boolean conditional) {
         statistics.proposals.increment();
         prepareStartNanos = nowNanos;
-        long stepMicros = statistics.leadStepMicros;
+        long stepMicros = statistics.getLeadStepMicros();
         long minMicros = conditional ? (Math.floorDiv(timeMicros, stepMicros) + 2) * stepMicros : timeMicros;
         return Math.max(aboveMicros + Versions.WRITE_STEP_MICROS, minMicros)
                 + (nowNanos - startNanos) / 1000 / AGE_DIVISOR

@@ -49,7 +49,9 @@ final class ProposalOperation extends Operation {
         contention = new Contention(context.contention(), batch.getFirst().queuedNanos);
     }
 
-    /** Continues a batch whose blind store has missed its votes. The record of {@code firstWrite} has that version. */
+    /** Continues a batch whose blind store has missed its votes. The record of {@code firstWrite} has its
+ * version. {@code promise} exceeds that, and so every later ballot does, or the store could still replace its own repetition.
+ */
     void resumeBlindWrite(KeyRequest firstWrite, Version promise) {
         firstUnanswered = firstWrite;
         queriesValue = false;
@@ -85,7 +87,12 @@ final class ProposalOperation extends Operation {
             finishWithoutChange(result, evaluation);
             return;
         }
-        boolean accepting = result.hasPartialProposal() && !context.versions().isOwnBallot(result.getPromise());
+        if (!open && !isPossiblyApplied() && !hasConditionalWrite() && canStoreBlind(result)) {
+// The proposals that this batch has waited for are over, so it starts again as a blind write.
+batch.failBeforeStore();
+return;
+}
+boolean accepting = result.hasPartialProposal() && !context.versions().isOwnBallot(result.getPromise());
         Duration delay = (open ? !context.versions().isOwnBallot(highestPromise) : accepting)
                 ? contention.getYieldDelay(highestPromise, open, rounds, getQueryDeadlineNanos())
                 : null;
@@ -145,7 +152,9 @@ final class ProposalOperation extends Operation {
     void handlePrepared(QueryResult result, @Nullable VersionedValue queried) {
         contention.finishPrepare(rounds.getTimeNanos());
         if (result.getHighestTimestampMicros() >= ballot.timestampMicros()) {
-            contention.recordOvertakenBallot(rounds.getTimeNanos());
+            if (!startsWithSet()) {
+contention.recordOvertakenBallot(rounds.getTimeNanos());
+}
             repeatQuery();
             return;
         }

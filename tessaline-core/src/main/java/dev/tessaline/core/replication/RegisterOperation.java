@@ -136,27 +136,14 @@ final class RegisterOperation extends Operation {
                                     reservedMicros -> storeWrite(
                                             copy, Math.max(minMicros, reservedMicros + Versions.WRITE_STEP_MICROS)),
                                     _ -> handleTimeout()));
-        } else if (canPropose() && !canStoreBlind(query, minMicros)) {
+        } else if (canPropose() && !canStoreBlind(query)) {
             new ProposalOperation(this).handleQueryResult(query);
         } else {
             storeWrite(query, minMicros);
         }
     }
 
-    /** The version of a blind write is its floor. So it must be at cluster time, or at a valid floor that the key has. */
-    private boolean canStoreBlind(QueryResult query, long timestampMicros) {
-        long timeMillis = timestampMicros / 1000;
-        if (timeMillis == now.getEarliestMillis()) {
-            return true;
-        }
-        RecordBuffer latest = query.getLatest();
-        return !latest.isAbsent()
-                && latest.getExtension().history() == null
-                && !latest.getVersion().isPendingErasure()
-                && !query.hasOpenPromise()
-                && timeMillis == latest.getTimestampMicros() / 1000
-                && timeMillis <= timeAdmission.getMaxEventTimeMillis(now);
-    }
+
 
     private void storeWrite(QueryResult query, long minMicros) {
         if (!admitNewVersion()) {
@@ -188,15 +175,7 @@ final class RegisterOperation extends Operation {
         return current;
     }
 
-    private boolean hasConditionalWrite() {
-        for (KeyRequest request = batch.getFirst(); request != null; request = request.next) {
-            if (request.getKind() == KeyRequest.Kind.UPDATE
-                    || (request.getKind() == KeyRequest.Kind.DELETE && canPropose())) {
-                return true;
-            }
-        }
-        return false;
-    }
+
 
     private @Nullable KeyRequest findLastWrite() {
         KeyRequest lastWrite = null;
