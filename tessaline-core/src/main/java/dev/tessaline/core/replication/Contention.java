@@ -31,7 +31,7 @@ final class Contention {
     /** The ballot of a conditional write is one to two steps ahead, which are at least this part of the request timeout. */
     private static final int LEAD_STEP_DIVISOR = 64;
 
-private static final int MAX_LEAD_STEP_FACTOR = 8;
+    private static final int MAX_LEAD_STEP_FACTOR = 8;
 
     /** A ballot gains this part of its batch's age. That is too little for ballots to run away from cluster time. */
     private static final int AGE_DIVISOR = 1024;
@@ -59,16 +59,17 @@ private static final int MAX_LEAD_STEP_FACTOR = 8;
                     .metrics()
                     .registerCounter(
                             "coordinator_conflicts", "Prepares and stores that another proposal of their key outbid.");
-}
+        }
 
-/** A step doubles while prepares are slow. Coordinators mostly agree on it, and their steps end together. */
-private long getLeadStepMicros() {
-int factor = 1;
-while (factor < MAX_LEAD_STEP_FACTOR && factor * minLeadStepMicros < PREPARES_PER_OPEN_PROMISE * meanPrepareNanos / 1000) {
-factor *= 2;
-}
-return factor * minLeadStepMicros;
-}
+        /** A step doubles while prepares are slow. Coordinators mostly agree on it, and their steps end together. */
+        private long getLeadStepMicros() {
+            int factor = 1;
+            while (factor < MAX_LEAD_STEP_FACTOR
+                    && factor * minLeadStepMicros < PREPARES_PER_OPEN_PROMISE * meanPrepareNanos / 1000) {
+                factor *= 2;
+            }
+            return factor * minLeadStepMicros;
+        }
     }
 
     private final Statistics statistics;

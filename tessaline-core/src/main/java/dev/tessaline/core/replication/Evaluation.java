@@ -29,6 +29,9 @@ final class Evaluation {
     private @Nullable RequestId requestId;
     private int ignoredReportCount;
 
+    /** The version of the reads that follow a change. */
+    private Version proposalBallot = Version.NONE;
+
     private Evaluation(List<Step> steps, @Nullable VersionedValue base, KeyState state, TimeBounds now) {
         this.steps = steps;
         this.base = base;
@@ -53,11 +56,24 @@ final class Evaluation {
             KeyState newState = evaluation.applyRequest(request, time);
             byte[] value = newState == null || request.getKind() != KeyRequest.Kind.UPDATE ? null : newState.getValue();
             newValueBytes += value == null ? 0 : value.length;
-            if (newValueBytes >= MAX_NEW_VALUE_BYTES && divisibleBatch != null) {
+            if (divisibleBatch != null
+                    && (newValueBytes >= MAX_NEW_VALUE_BYTES || (state.hasReportHistory() && exposesOthers(request)))) {
                 divisibleBatch.postponeRequestsAfter(request);
             }
         }
         return evaluation;
+    }
+
+    /**
+     * A report that is ahead is blind at any time, so it can make a conditional write UNCERTAIN without a fault. Returns
+     * whether a read or a SET would fail with it, if the batch went on after {@code request}.
+     */
+    private static boolean exposesOthers(KeyRequest request) {
+        KeyRequest next = request.next;
+        return next != null
+                && (request.isRead()
+                        ? !next.isRead()
+                        : next.getKind() == KeyRequest.Kind.SET && request.getKind() != KeyRequest.Kind.SET);
     }
 
     /** Returns the evaluation of requests that have had their results since their blind store. */
@@ -75,6 +91,7 @@ final class Evaluation {
     Evaluation repeatOn(KeyState present) {
         var repetition = new Evaluation(steps, base, present, now);
         repetition.earlierAttempt = true;
+        repetition.proposalBallot = proposalBallot;
         return repetition;
     }
 
@@ -95,7 +112,8 @@ final class Evaluation {
         return Math.max(state.getWriteInfo().floor().timestampMicros(), requestId == null ? 0 : requestId.timeMicros());
     }
 
-    VersionedValue toProposal(Version ballot) {
+    VersionedValue createProposal(Version ballot) {
+        proposalBallot = changed ? ballot : proposalBallot;
         ChangeHistory history = state.getHistory();
         if (changed) {
             long reply = requestId == null ? 0 : steps.getFirst().result.number();
@@ -118,7 +136,7 @@ final class Evaluation {
         RecordBuffer record = request.getRecord();
         if (request.isRead()) {
             KeyState observed = step.observed;
-            record.setRecord(step.followsChange ? observed.toProposal(version, observed.getHistory()) : base);
+            record.setRecord(step.followsChange ? observed.toProposal(proposalBallot, observed.getHistory()) : base);
             request.setReadResult(observed.hasValue() ? record : null, now);
             return;
         }

@@ -191,35 +191,36 @@ abstract class Operation {
     }
 
     final boolean hasConditionalWrite() {
-for (KeyRequest request = batch.getFirst(); request != null; request = request.next) {
-if (request.getKind() == KeyRequest.Kind.UPDATE || (request.getKind() == KeyRequest.Kind.DELETE && canPropose())) {
-return true;
-}
-}
-return false;
-}
+        for (KeyRequest request = batch.getFirst(); request != null; request = request.next) {
+            if (request.getKind() == KeyRequest.Kind.UPDATE
+                    || (request.getKind() == KeyRequest.Kind.DELETE && canPropose())) {
+                return true;
+            }
+        }
+        return false;
+    }
 
-/**
- * Returns whether a SET needs no proposal after {@code query}. The version of a blind write is its floor, so it must be
- * at cluster time, or at a valid floor that the key has. It also erases the history, which a running proposal may need.
- */
-final boolean canStoreBlind(QueryResult query) {
-if (query.hasOpenPromise()) {
-return false;
-}
-long timeMillis = Versions.getMinWriteMicros(query, now) / 1000;
-if (timeMillis == now.getEarliestMillis()) {
-return true;
-}
-RecordBuffer latest = query.getLatest();
-return !latest.isAbsent()
-&& latest.getExtension().history() == null
-&& !latest.getVersion().isPendingErasure()
-&& timeMillis == latest.getTimestampMicros() / 1000
-&& timeMillis <= timeAdmission.getMaxEventTimeMillis(now);
-}
+    /**
+     * Returns whether a SET needs no proposal after {@code query}. The version of a blind write is its floor, so it must be
+     * at cluster time, or at a valid floor that the key has. It also erases the history, which a running proposal may need.
+     */
+    final boolean canStoreBlind(QueryResult query) {
+        if (query.hasOpenPromise()) {
+            return false;
+        }
+        long timeMillis = Versions.getMinWriteMicros(query, now) / 1000;
+        if (timeMillis == now.getEarliestMillis()) {
+            return true;
+        }
+        RecordBuffer latest = query.getLatest();
+        return !latest.isAbsent()
+                && latest.getExtension().history() == null
+                && !latest.getVersion().isPendingErasure()
+                && timeMillis == latest.getTimestampMicros() / 1000
+                && timeMillis <= timeAdmission.getMaxEventTimeMillis(now);
+    }
 
-final void handleTimeout() {
+    final void handleTimeout() {
         if (isPossiblyApplied()) {
             batch.failAfterStore();
         } else {

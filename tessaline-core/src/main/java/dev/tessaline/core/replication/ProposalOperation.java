@@ -50,8 +50,8 @@ final class ProposalOperation extends Operation {
     }
 
     /** Continues a batch whose blind store has missed its votes. The record of {@code firstWrite} has its
- * version. {@code promise} exceeds that, and so every later ballot does, or the store could still replace its own repetition.
- */
+     * version. {@code promise} exceeds that, and so every later ballot does, or the store could still replace its own repetition.
+     */
     void resumeBlindWrite(KeyRequest firstWrite, Version promise) {
         firstUnanswered = firstWrite;
         queriesValue = false;
@@ -88,11 +88,11 @@ final class ProposalOperation extends Operation {
             return;
         }
         if (!open && !isPossiblyApplied() && !hasConditionalWrite() && canStoreBlind(result)) {
-// The proposals that this batch has waited for are over, so it starts again as a blind write.
-batch.failBeforeStore();
-return;
-}
-boolean accepting = result.hasPartialProposal() && !context.versions().isOwnBallot(result.getPromise());
+            // The proposals that this batch has waited for are over, so it starts again as a blind write.
+            batch.failBeforeStore();
+            return;
+        }
+        boolean accepting = result.hasPartialProposal() && !context.versions().isOwnBallot(result.getPromise());
         Duration delay = (open ? !context.versions().isOwnBallot(highestPromise) : accepting)
                 ? contention.getYieldDelay(highestPromise, open, rounds, getQueryDeadlineNanos())
                 : null;
@@ -153,8 +153,8 @@ boolean accepting = result.hasPartialProposal() && !context.versions().isOwnBall
         contention.finishPrepare(rounds.getTimeNanos());
         if (result.getHighestTimestampMicros() >= ballot.timestampMicros()) {
             if (!startsWithSet()) {
-contention.recordOvertakenBallot(rounds.getTimeNanos());
-}
+                contention.recordOvertakenBallot(rounds.getTimeNanos());
+            }
             repeatQuery();
             return;
         }
@@ -180,7 +180,7 @@ contention.recordOvertakenBallot(rounds.getTimeNanos());
         }
         outcome = evaluation;
         var record = new RecordBuffer();
-        record.setRecord(evaluation.toProposal(ballot));
+        record.setRecord(evaluation.createProposal(ballot));
         getStoreRound().startAfterQuery(StoreRound.Kind.ACCEPT, record, result);
     }
 

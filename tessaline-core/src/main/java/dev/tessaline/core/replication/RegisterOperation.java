@@ -143,8 +143,6 @@ final class RegisterOperation extends Operation {
         }
     }
 
-
-
     private void storeWrite(QueryResult query, long minMicros) {
         if (!admitNewVersion()) {
             return;
@@ -174,8 +172,6 @@ final class RegisterOperation extends Operation {
         }
         return current;
     }
-
-
 
     private @Nullable KeyRequest findLastWrite() {
         KeyRequest lastWrite = null;

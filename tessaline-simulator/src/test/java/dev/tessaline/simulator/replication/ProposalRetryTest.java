@@ -80,6 +80,27 @@ class ProposalRetryTest extends ProposalFixture {
     }
 
     @Test
+    void aReportThatErasesTheHistoryFailsNoReadOrSetBesideTheIncrement() {
+        cluster.awaitResult(reader.setNewer(KEY, cluster.simulation.getTrueTimeMillis(), "0"));
+        runFor(200);
+        var _ = proposer.get(KEY);
+        NetworkRule accepts = holdRecords(proposer, first, second, third);
+        var read = proposer.get(KEY);
+        var increment = startUpdate(proposer, new Increment(1));
+        var set = proposer.set(KEY, "later");
+        runFor(20);
+        cluster.awaitResult(startIncrement(rival));
+        cluster.awaitResult(reader.setNewer(KEY, cluster.simulation.getTrueTimeMillis() + 60_000, "ahead"));
+
+        accepts.release();
+
+        assertThat(cluster.awaitFailure(increment)).isEqualTo(RequestException.Kind.UNCERTAIN);
+        assertThat(cluster.awaitResult(read)).isEqualTo("0");
+        cluster.awaitResult(set);
+        assertThat(readValue()).isEqualTo("later");
+    }
+
+    @Test
     void aProposalThatHasOnlyPreparedIsRefused() {
         holdPrepares(proposer, second, third);
 
