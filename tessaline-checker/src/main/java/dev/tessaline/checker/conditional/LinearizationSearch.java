@@ -56,6 +56,7 @@ final class LinearizationSearch {
 
     private final Map<Configuration, List<int[]>> visitedUseCounts = new HashMap<>();
     private int rankNoise;
+    private boolean prefersSelectiveGuards;
 
     /**
      * @param firstIndex the index of the first step that is not done
@@ -179,7 +180,8 @@ final class LinearizationSearch {
 
     /** The nodes on the way have not failed, so they may be visited again. */
     private Node returnToAncestor(Node descendant) {
-        rankNoise = random.nextInt(MAX_RANK_NOISE + 1);
+        rankNoise = random.nextBoolean() ? 0 : random.nextInt(MAX_RANK_NOISE + 1);
+        prefersSelectiveGuards = random.nextBoolean();
         Node node = descendant;
         for (int depth = random.nextInt(2 << random.nextInt(MAX_RESTART_DEPTH_BITS));
                 depth > 0 && node.parent != null;
@@ -290,10 +292,10 @@ final class LinearizationSearch {
     /** Prefers the steps that fit only the present value, then the step that is due, and then those that enable it. */
     private int rankStep(Node node, Step step, Step first) {
         boolean uncertain = step.deadlineTick == KeyCall.NEVER && step.call != null;
-        if (step.required
-                && (step.guard instanceof Guard.Length
-                        || step.guard instanceof Guard.Zero
-                        || (step.guard instanceof Guard.Equal(Value value) && !value.isAbsent()))) {
+        boolean selective = step.guard instanceof Guard.Length
+                || step.guard instanceof Guard.Zero
+                || (step.guard instanceof Guard.Equal(Value value) && !value.isAbsent());
+        if (step.source != null || (prefersSelectiveGuards && selective && step.required)) {
             return step.effect instanceof Step.Write ? 1 : 0;
         }
         if (step.equals(first) || step.equals(first.source)) {
