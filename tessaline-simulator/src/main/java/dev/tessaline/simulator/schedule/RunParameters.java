@@ -56,7 +56,8 @@ record RunParameters(
                 random.drawElement(List.of(1000, 4000, 15_000, 60_000)));
     }
 
-    /** Draws a {@link RunKind#CONTENTION} run. Its faults are short, so that most requests still reach a quorum. */
+    /** Draws a {@link RunKind#CONTENTION} run. Its faults are short, so that most requests still reach a quorum. Streaming has
+     * the default rate, since a catch-up has thousands of changes to fetch. */
     static RunParameters drawContention(RandomChoices random) {
         RepairSettings repair = drawRepair(random, true);
         var purging = new RepairSettings.Purging(
@@ -65,7 +66,7 @@ record RunParameters(
                 MembershipSettings.DEFAULT,
                 drawOwnership(random),
                 ReplicationSettings.DEFAULT.withRequestTimeout(random.drawMillis(1000, 4000)),
-                new RepairSettings(repair.streaming(), repair.polling(), purging));
+                new RepairSettings(RepairSettings.DEFAULT.streaming(), repair.polling(), purging));
         return new RunParameters(
                 RunProfile.ONE_DAMAGED_RACK,
                 random.drawInt(3, 4),

@@ -222,7 +222,8 @@ class ProposalTest extends ProposalFixture {
         holdPrepares(proposer, third);
         NetworkRule prepare = holdPrepares(proposer, first);
         var swap = startUpdate(proposer, createSwap("swapped"));
-        runFor(20);
+        // The SET is blind only once cluster time has passed the ballot.
+        runFor(100);
         holdRecords(rival, first);
         cluster.awaitResult(rival.set(KEY, "later"));
         holdRecords(reader, second, third);
@@ -256,7 +257,8 @@ class ProposalTest extends ProposalFixture {
     void aProposalDoesNotBuildOnABlindWriteAboveItsBallot() {
         NetworkRule prepares = holdPrepares(proposer, first, second, third);
         var increment = startIncrement(proposer);
-        runFor(10);
+        // The SET is above the ballot only once cluster time has passed that.
+        runFor(100);
         cluster.awaitResult(rival.set(KEY, "10"));
 
         prepares.release();
