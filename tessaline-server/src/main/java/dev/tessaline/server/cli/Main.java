@@ -3,6 +3,7 @@ package dev.tessaline.server.cli;
 import dev.tessaline.server.client.ClientException;
 import dev.tessaline.server.config.ConfigurationException;
 import dev.tessaline.server.config.TextFiles;
+import dev.tessaline.server.process.ProcessLog;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.security.Security;
@@ -65,6 +66,9 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        if (arguments.length > 0 && arguments[0].equals("start")) {
+            ProcessLog.install();
+        }
         // The JVM would keep a record for 30 s and a failed lookup for 10 s, which hides a node's new address.
         Security.setProperty("networkaddress.cache.ttl", "0");
         Security.setProperty("networkaddress.cache.negative.ttl", "0");

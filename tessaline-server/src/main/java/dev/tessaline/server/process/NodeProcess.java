@@ -21,15 +21,12 @@ public final class NodeProcess {
 
     private final NodeOptions options;
     private final EventLog log;
-    private final ProcessLog processLog;
     private final CompletableFuture<StopCause> signal = new CompletableFuture<>();
     private final CompletableFuture<Boolean> stoppedCleanly = new CompletableFuture<>();
 
-    /** Takes over the standard error of this JVM. */
     public NodeProcess(NodeOptions options) {
         this.options = options;
         this.log = new LoggingEventLog(options.getName());
-        this.processLog = ProcessLog.install(log);
     }
 
     /** Returns after a clean stop, and throws if the node cannot start or its cluster rejects it. */
@@ -81,8 +78,7 @@ public final class NodeProcess {
     private void handleShutdown() {
         signal.complete(new StopCause.Request("received a stop signal", false));
         if (stoppedCleanly.join()) {
-            processLog.flushLines();
-            Runtime.getRuntime().halt(0);
+            ProcessLog.flushAndHalt(0);
         }
     }
 
@@ -90,9 +86,8 @@ public final class NodeProcess {
     private void haltProcess(Throwable error) {
         try {
             LOGGER.error("{}: fatal error", options.getName(), error);
-            processLog.flushLines();
         } finally {
-            Runtime.getRuntime().halt(FATAL_ERROR_EXIT_CODE);
+            ProcessLog.flushAndHalt(FATAL_ERROR_EXIT_CODE);
         }
     }
 }

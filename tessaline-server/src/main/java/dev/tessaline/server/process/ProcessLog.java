@@ -1,45 +1,55 @@
 package dev.tessaline.server.process;
 
-import dev.tessaline.core.runtime.EventLog;
 import dev.tessaline.server.system.StandardDescriptors;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Keeps a standard error or output that nobody reads from blocking any thread of a node. Thread-safe. */
-final class ProcessLog {
+public final class ProcessLog {
     private static final int QUEUE_CAPACITY_BYTES = 1 << 20;
     private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(1);
 
-    private final LogQueue queue;
+    private static volatile @Nullable LogQueue queue;
 
-    private ProcessLog(LogQueue queue) {
-        this.queue = queue;
-    }
+    private ProcessLog() {}
 
-    /** Replaces {@link System#err}, to which the logger and all libraries write, for the rest of this process. */
-    static ProcessLog install(EventLog log) {
+    /** Replaces {@link System#err}, to which the logger and all libraries write. Call it once, before anything logs. */
+    public static void install() {
         StandardDescriptors.disableBlocking();
-        LogQueue queue = LogQueue.start(
-                new FileOutputStream(FileDescriptor.err).getChannel(),
-                QUEUE_CAPACITY_BYTES,
-                lineCount -> log.warn(
-                        "dropped %d lines of this log, because standard error did not accept them; check the log collector"
-                                .formatted(lineCount)));
-        System.setErr(new PrintStream(queue, true, StandardCharsets.UTF_8));
-        ProcessLog processLog = new ProcessLog(queue);
-        Runtime.getRuntime().addShutdownHook(new Thread(processLog::flushLines, "log-flush"));
-        return processLog;
+        LogQueue started = LogQueue.start(
+                new FileOutputStream(FileDescriptor.err).getChannel(), QUEUE_CAPACITY_BYTES, ProcessLog::reportDrops);
+        queue = started;
+        System.setErr(new PrintStream(started, true, StandardCharsets.UTF_8));
+        Runtime.getRuntime().addShutdownHook(new Thread(ProcessLog::flushLines, "log-flush"));
     }
 
-    /** Waits up to {@link #FLUSH_TIMEOUT} for the queued lines to be written. Call it only when the process is ending. */
-    void flushLines() {
+    /** Ends the process without its shutdown hooks, once the log is written or {@link #FLUSH_TIMEOUT} has passed. */
+    static void flushAndHalt(int exitCode) {
         try {
-            queue.awaitEmpty(FLUSH_TIMEOUT);
+            flushLines();
+        } finally {
+            Runtime.getRuntime().halt(exitCode);
+        }
+    }
+
+    private static void flushLines() {
+        LogQueue installed = queue;
+        try {
+            if (installed != null) {
+                installed.awaitEmpty(FLUSH_TIMEOUT);
+            }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    private static void reportDrops(long lineCount) {
+        LoggerFactory.getLogger(ProcessLog.class)
+                .warn("dropped {} log lines, because standard error was full; check the log collector", lineCount);
     }
 }
