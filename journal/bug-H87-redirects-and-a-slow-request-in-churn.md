@@ -1,8 +1,16 @@
-# H87: 29 requests failed, and one took 60 s, in five joins with two leaves
+# H87: commands on several slots were redirected without end
 
-**Found by** a model, in one of three concurrent runs of `bench scenario churn` at 61c22848, each on nine vCPUs. **Open. No fix was tried, and there is no test.**
+**Found by** a model, in one of three runs of `bench scenario churn` at 61c22848: 29 requests got a sixth `MOVED`. A later review found that one node's death can fail millions in this way.
+The published benchmarks used `--split-mgets`, and did not show it.
 
-**How it showed.** 29 of 1,559,696 requests got a sixth `MOVED`, all from one node that stayed a member. The slowest request of the phase took 60,031 ms, against 161 and 179 ms in the other runs.
-The checker found no violation, and no node logged a warning. The runs were not repeated.
+**Cause.** The fix of [L31](bug-L31-redirected-command-on-several-slots.md). A command on several slots followed a recent redirect of any of them, and its redirect was recorded for all of them,
+also for the node's own. Node X had a record for a slot of Y, and Y one for a slot of X, so an `MGET` bounced between them. Each bounce renewed both records, and added up to 100 slots.
+In an instrumented run, 5,001 of 10,556 redirects named a slot that was local by the node's own map.
 
-**Cause.** Unknown. [K33](bug-K33-redirect-loops.md) explains a bounce while maps differ, but not the 60 s. Three runs on an earlier commit of 0.6.0 had no failure, so it may be a regression.
+**Wrong guesses.**
+
+- The README blamed maps that differ. With equal and constant maps, one `MGET` got 200 redirects in a row.
+- "The slowest request took 60 s." None did. The generator recorded each failure as 60,000 ms, which its histogram printed as 60,031. It now prints `failed`.
+- "29 requests" counted keys, so it fits a single `MGET`.
+
+**Fix, measurements and tests:** [multi-slot-commands.md](multi-slot-commands.md).

@@ -5,11 +5,9 @@
 **Cause.** Only the first key's slot counted. After `MSET a 1 b 1` got `MOVED`, a pipelined `SET b 2` ran at once, and the repeated `MSET` undid it.
 `MSET b 2 a 2` likewise ran ahead of a redirected `SET a 1`.
 
-**Fix.** A command on several slots follows a recent redirect of any of them, and its redirect covers all of them. That sends commands of local slots away for a second,
-so such a command starts a redirect only at a node without slots.
+**First fix, in 0.6.0.** A command on several slots followed a recent redirect of any of them, and its redirect covered all of them. That sent commands of local slots away,
+and caused [L52](bug-L52-redirect-overwrites-target.md) and the redirect storm [H87](bug-H87-redirects-and-a-slow-request-in-churn.md).
 
-**Cost.** A client that sends nothing but such commands needs a periodic reload to find a new node.
+**Fix.** Such a command is [never redirected](multi-slot-commands.md), so nothing can overtake it. It is refused if it could overtake a redirected write.
 
-**What remains.** If two of its slots were redirected to different nodes, it can follow only one. No cluster client can order commands across nodes. [Each slot keeps its own target](bug-L52-redirect-overwrites-target.md).
-
-**Tests.** `RedirectTest.runsNoLaterWriteOfAnotherSlotOfARedirectedCommand`, `commandOnSeveralSlotsFollowsARedirectedWriteOfAnyOfThem`, `commandOnSeveralSlotsStartsNoRedirectAtANodeWithSlots`.
+**Tests.** `RedirectTest.laterWriteOfAnotherSlotFollowsACommandOnSeveralSlots`, `commandOnSeveralSlotsDoesNotOvertakeARedirectedWriteOfAnyOfThem`, and `RedirectorTest`.

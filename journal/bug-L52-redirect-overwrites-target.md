@@ -6,13 +6,11 @@
 
 **Cause.** `RecentRedirects.tryAddSlots` gave every slot of the command the command's target, also a slot that had one.
 
-**Fix.** A slot keeps its target. Commands of one slot, and commands with the same first key, thus reach one node.
+**First fix, in 0.6.0.** A slot kept its target. The command on both slots followed one of them, and had no order with the other's commands. Refusing it was rejected then:
+only slots were recorded, so a `DEL` of many keys would have failed in a graceful restart although it shared no key with another command.
 
-**What remains.** The command on both slots has no order with the commands of `b`. It has none under the new map either, where the library sends it to the node of its first key.
-Refusing it was considered. Only slots are recorded, so a `DEL` of many keys would then fail in a graceful restart although it shares no key with another command.
-Recording keys would narrow those refusals, but could not give the order: once the client has the new map, it sends the two commands to different nodes without any redirect.
-The manual of 0.5.0 promised the same target for the later commands of a redirected command's slot. That still holds for every command of one slot; one on two slots with different targets can reach only one of them.
+**Fix.** Redirects now record their keys, and the command is [refused](multi-slot-commands.md) if one of its keys has a redirected write. It never changes a record.
 
-**Cost.** None.
+**What remains.** Under any map, a library sends the command to the node of its first key, and commands on its other keys to other nodes. So cluster mode gives it no order, as the manual says.
 
-**Test.** `RedirectTest.commandOnSeveralSlotsKeepsTheTargetOfEachRedirectedSlot` failed before the fix. `commandOnSlotsWithDifferentTargetsIsNotRedirected` is expected to fail.
+**Tests.** `RedirectTest.commandOnSeveralSlotsKeepsTheTargetOfEachRedirectedSlot` and `commandOnSlotsWithDifferentTargetsIsRefused`.

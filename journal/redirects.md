@@ -59,6 +59,8 @@ A later write ran locally if the target had missed a poll or the slot had return
 | Hold the later write, or answer `TRYAGAIN` | The first write can come back behind it. |
 | Repeat the target for 1 s after the reply is written, unless a redirected command comes back (chosen) | A command that has come back is the oldest of its slot, so running it keeps the order and ends the loop. |
 
+Since 0.7.0 the later command is [refused](multi-slot-commands.md) instead if the target has failed or the slot has returned.
+
 A checksum of the arguments recognizes that command. A client that takes over a second to read a reply, or itself repeats an identical command before
 reading it, can still be reordered if the target changes at that moment.
 
