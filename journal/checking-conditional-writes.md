@@ -1,0 +1,62 @@
+# Checking conditional writes
+
+## Problem
+
+The register checker relies on each read naming the write that it saw, and on writes not depending on the state. `INCRBY`,
+`APPEND`, `SET NX` and the count of `DEL` break both. The simulator's other checks compared versions, but a proposal stores
+an old value under a new version, so a revived value would have passed them. The design's model covered one key without
+batches, restarts or upgrades, and the implementation departs from it: it evaluates on the record that the prepare finds.
+
+## The history checker
+
+Linearizability is NP-complete here, so `KeyHistory` searches, with reductions that lose no order. Two safeguards make up for
+their intricacy. An order that the search finds is replayed on a separate, plain specification, so a wrong reduction cannot pass a
+history. And a test compares the verdicts with an exhaustive search; 200,000 histories of eight calls agreed.
+
+Each cell has five valid histories of 5,000 calls of all commands, of which 10% fail, and counts those that stayed `UNDECIDED`.
+
+| Search | 16 clients | 32 clients | Simulator |
+|---|---|---|---|
+| Depth first; a shown value pins its `SET`; unobserved values are interchangeable | 2 | 4 | |
+| Uncertain increments only if they can change a length | 2 | 4 | 1 of 200 general seeds |
+| Restarts from a random ancestor; a value's first `APPEND` pins it like a `SET` | 0 | 0 | 9 of 1,500 runs with contention |
+| Calls in the order of their replies, and by selective guards only after some restarts | 0 | 0 | 1 of 1,500 |
+
+The second row was a wrong guess. The searches were stuck because they had spent an uncertain `DEL` hundreds of steps earlier, or had
+overwritten a value that a read still needed. The last undecided history had 110 overlapping calls, so the workload now keeps
+about 40 open per key. The simulator could have given the search its ballots as hints, but real processes have none to give.
+
+Unique amounts for increments sound better than they are: with 100 uncertain ones outstanding, each gap is a subset sum. So the
+workload has three amounts, and appended tokens identify single writes.
+
+## The workload
+
+Every uncertain write can explain away one later anomaly of its key, so keys are replaced after 150 calls. A report's reply does not say
+whether it applied. `ReportBounds` therefore marks a report as required if it is later than every other report and every clock, and as
+forbidden if an earlier call has proved a higher floor. `report-vote-ignores-promise` is the mutation that needs this.
+
+`ReportChecker` now orders reads twice, by version and by floor. `LOST_PROMISE` is the counterpart of `STALE_QUORUM`: once a
+proposal is on any disk, every quorum must know its ballot. It catches a merge that drops promises within five seeds, without any client
+having to lose a race.
+
+General runs seldom let three coordinators meet within a millisecond. Runs with contention cost about the same, and send mostly such bursts.
+They did not catch mutations sooner, but found two of the bugs below. Four mutations survived over 100 such runs or need clocks to differ, and
+have directed tests in `PartialStoreTest`.
+
+## Bugs found
+
+| Check | Cause |
+|---|---|
+| `AVAILABILITY` | Without any fault, a `DEL` that another `DEL` outbid ended `UNCERTAIN` when a blind `SET` erased the history. Ballots now lead cluster time. |
+| `AVAILABILITY` | An accept with a quorum of votes counted as missed if an owner and its pending node were outbid. |
+| `AVAILABILITY` | Reads failed together with an uncertain write of their batch. |
+| `AVAILABILITY` | The fix of that split a batch, which then restarted as a blind write, was joined again, and looped until its deadline. |
+| `REPORT_ORDER` | A restored value kept the hash in its floor, so a report of the same millisecond replaced it. |
+| `P6_LINEARIZABILITY` | Under wrong clocks, a report that another proposal had adopted got `ERR`, which means that it was not applied. |
+| `STALE_QUORUM` | A read behind a change returned a version that no replica had. Clients could not see it. |
+
+Moving ballots ahead of cluster time also made two directed tests pass without the rules that they test, which only the mutations showed.
+
+The checkers had mistakes too. A `DEL` and a restore can share one ballot, so that ballot is not a tombstone's. Two floors of one microsecond
+differ in their write ids, and mean the same. And the limit on a catch-up allows for records but not for changes, so two runs with
+contention at 5,000 B/s finished 35 and 47 s late; those runs now stream at the default rate.
