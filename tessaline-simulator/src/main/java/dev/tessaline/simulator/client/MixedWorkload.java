@@ -30,6 +30,10 @@ import java.util.random.RandomGenerator;
 final class MixedWorkload {
     private static final int KEY_COUNT = 6;
     private static final int MAX_CALLS_PER_KEY = 150;
+
+    /** With over a hundred overlapping calls, the search for a linearization sometimes ends undecided. */
+    private static final int MAX_OPEN_CALLS_PER_KEY = 40;
+
     private static final int MAX_PIPELINE_COUNT = 4;
     private static final int MAX_PIPELINE_LENGTH = 5;
     private static final int MAX_ATTEMPT_COUNT = 3;
@@ -165,6 +169,9 @@ final class MixedWorkload {
         }
 
         void sendPipeline(SimulatedNode coordinator) {
+            if (openCallCount >= MAX_OPEN_CALLS_PER_KEY) {
+                return;
+            }
             MixedKeyClient.Pipeline pipeline = keyClient.openPipeline(coordinator);
             for (int count = random.nextInt(3) == 0 ? 1 + random.nextInt(MAX_PIPELINE_LENGTH) : 1; count > 0; count--) {
                 Command command = drawElement(commands);

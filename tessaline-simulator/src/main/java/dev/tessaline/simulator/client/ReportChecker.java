@@ -111,8 +111,10 @@ final class ReportChecker {
             Version reportVersion = findReportVersion(value);
             expiries.checkExpiry(key, reportVersion, value);
             var record = new VersionedValue(value.version().withoutFlags(), value.value(), value.expiresAtMillis());
+            // The floors of all other writes of one microsecond reject the same reports.
+            Version floor = value.getWriteInfo().floor();
             var recordByFloor = new VersionedValue(
-                    value.getWriteInfo().floor(),
+                    floor.isReport() ? floor : new Version(floor.timestampMicros(), 0),
                     reportVersion == null ? null : value.value(),
                     value.expiresAtMillis());
             checkOrder(minimum, record, value);

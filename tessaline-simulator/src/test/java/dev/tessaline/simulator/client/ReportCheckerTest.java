@@ -18,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReportCheckerTest {
-    private static final Version VERSION = new Version(2000, 1);
+    private static final Version VERSION = new Version(2000, -1);
     private static final byte[] VALUE = new byte[1];
     private static final long TIME_TO_LIVE_MILLIS = 3000;
     private static final long REPLY_DELAY_MILLIS = 5;
@@ -29,7 +29,7 @@ class ReportCheckerTest {
 
     @BeforeEach
     void acknowledgeExpiringReport() {
-        checker.beginRead().accept(new VersionedValue(new Version(1000, 1), VALUE, VersionedValue.NO_EXPIRY));
+        checker.beginRead().accept(new VersionedValue(new Version(1000, -1), VALUE, VersionedValue.NO_EXPIRY));
         Consumer<WriteResult> onReply = checker.beginReport(VERSION, VALUE, TIME_TO_LIVE_MILLIS);
         simulation.runFor(Duration.ofMillis(REPLY_DELAY_MILLIS));
         onReply.accept(new WriteResult(VERSION, false));

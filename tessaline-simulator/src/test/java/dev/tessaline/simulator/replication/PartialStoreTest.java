@@ -3,11 +3,15 @@ package dev.tessaline.simulator.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.replication.UpdateResult;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.simulator.environment.NetworkRule;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Reads that find a record on one replica only. Random schedules seldom have these timings. */
+/** Requests that meet a record which is on one replica only. Random schedules seldom have these timings. */
 class PartialStoreTest extends ProposalFixture {
     @Test
     void aWriteBackThatIsOutbidDoesNotAnswerItsRead() {
@@ -70,6 +74,35 @@ class PartialStoreTest extends ProposalFixture {
         otherQueries.remove();
 
         assertThat(cluster.awaitResult(read).value()).asString().isIn("0", "later");
+    }
+
+    @Test
+    void theBlindStoreOfARetriedSetDoesNotReplaceALaterWrite() {
+        long aheadMicros = (cluster.simulation.getTrueTimeMillis() + 10_000) * 1000;
+        first.plantRecord(KEY, aheadMicros, "ahead");
+        NetworkRule firstQuery = dropQueries(rival, third);
+        NetworkRule otherStores = network.drop(packet -> packet.type() == STORE_TYPE
+                && packet.source().equals(rival.host)
+                && !packet.destination().equals(first.host));
+        NetworkRule blindStore = holdRecords(rival, first);
+        var set = rival.set(KEY, "retried");
+        runFor(100);
+
+        var promise = new Version(aheadMicros + 1000, WriteKind.PLAIN.createWriteId(2));
+        first.host.getDisk().mergeRecord(new KeyedValue(KEY, VersionedValue.createPlaceholder(promise)));
+        NetworkRule secondQuery = network.hold(packet -> packet.type() == QUERY_TYPE);
+        blindStore.release();
+        runFor(20);
+        assertThat(first.getStoredRecord(KEY).value()).asString().isEqualTo("retried");
+        NetworkRule partition = network.partition(List.of(first.host));
+        dropQueries(rival, first);
+        List.of(firstQuery, otherStores, secondQuery).forEach(NetworkRule::remove);
+        cluster.awaitResult(set);
+        cluster.awaitResult(proposer.set(KEY, "later"));
+
+        partition.remove();
+        third.host.crash();
+        assertThat(readValue()).isEqualTo("later");
     }
 
     /** Leaves a SET on {@link #first} only, by crashing its coordinator. */
