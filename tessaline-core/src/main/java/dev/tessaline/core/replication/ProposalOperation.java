@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * proposal may adopt it, so {@link StoredAttempts} decides whether the requests have taken effect already.
  */
 final class ProposalOperation extends Operation {
-    private final boolean reports;
+    private final Operation predecessor;
+private final boolean reports;
     private final StoredAttempts attempts = new StoredAttempts();
     private final Contention contention;
 
@@ -43,7 +44,8 @@ final class ProposalOperation extends Operation {
 
     ProposalOperation(Operation predecessor) {
         super(predecessor.context, predecessor.batch);
-        peerTimeMillis = predecessor.peerTimeMillis;
+        this.predecessor = predecessor;
+peerTimeMillis = predecessor.peerTimeMillis;
         reports = batch.getFirst().isReport();
         queriesValue = batch.getFirst().needsValue();
         contention = new Contention(context.contention(), batch.getFirst().queuedNanos);
@@ -87,7 +89,12 @@ final class ProposalOperation extends Operation {
             finishWithoutChange(result, evaluation);
             return;
         }
-        if (!open && !isPossiblyApplied() && !hasConditionalWrite() && canStoreBlind(result)) {
+        if (!canPropose()) {
+// A report has come here to be rejected by a record that this query has not found, so it is stored blind.
+predecessor.repeatQuery();
+return;
+}
+if (!open && !isPossiblyApplied() && !hasConditionalWrite() && canStoreBlind(result)) {
             // The proposals that this batch has waited for are over, so it starts again as a blind write.
             batch.failBeforeStore();
             return;

@@ -1,0 +1,79 @@
+# Conditional writes: a promise per key
+
+**Problem.** Release 0.6.0 listed 20 ways to lose a write or get a wrong answer, after hundreds of point fixes. Eleven had two causes.
+One timestamp served as version, event time, write time and purge round. And `DEL`, `RESTOREREPORT` and the jobs emulated an atomic update, with reservations,
+offsets of microseconds and six kinds of hidden records. Each fix added a second record that could disagree with the first.
+
+**Decision.** Each key has a durable promise, which makes its register in-place Paxos, and the record states its floor and its times.
+[docs/conditional-writes.md](../docs/conditional-writes.md) has the rules. [Storage](promise-storage.md), [repair](promises-in-repair.md), [the jobs](jobs-on-proposals.md)
+and [the checks](checking-conditional-writes.md) have their own entries.
+
+## Options, by argument
+
+| Option | Why it lost |
+|---|---|
+| Order a result directly after its base, as Gryff does | Blind writes would never retry. But a purge lowers the base under a delayed proposal, and such a result cannot raise the floor. |
+| An acceptor record beside the key | One more round to commit, and hidden records again, which moves and repair must keep in step with the key. |
+| Promises in memory | A partial accept outlives them, and then replaces an acknowledged `SET`. |
+| No accept for an unchanged result | The base may be a store that has missed its votes, so the answer is not linearizable. |
+| The next prepare inside each accept, as RMWPaxos does | The promise is then always open, and every read proposes. |
+| A leader per range | The store has none, and a failover is what users must not notice. |
+
+## The model
+
+An executable model of one key came first: three owners, lost and delayed messages, wrong clocks, purges and one move. It found no violation in 4 M random runs, and
+in nine exhaustive searches of up to 15 M states. It caught 23 of 24 mutations. Four rules on purges exist only because it found their counterexamples, each after 100,000 runs or more.
+
+The implementation departs from it in three ways, so a copy of the model was changed likewise:
+
+| Change | Reason | Mutation of it |
+|---|---|---|
+| A prepare returns the record, and the command is evaluated on that. | Comparing it with the queried one fails forever under a stream of `SET`s. | A record above the ballot: caught at seed 71 |
+| A settled record above all of a batch's attempts voids them. | Fewer `UNCERTAIN`s, and `NOQUORUM` for a later timeout. | With an open promise: caught at seed 31,041 |
+| Conditional ballots lead cluster time. | See below. | None; safety does not depend on it. |
+
+The first change needs one exception, which the model did not find in 400,000 runs, since few of its commands return the value. A report that only one voter has may have been sent after the prepare
+began, and be older than a write that was acknowledged meanwhile. It is a base only if the query before had shown it. `ProposalTest` has the case.
+
+**A hole in the design.** Seed 1,558,070 of the changed model failed. A blind `SET` timed out, and its retry took a ballot *below* the blind version. The delayed first store then undid an `INCR` that had followed the retry.
+The design never said that a retry must exceed its own blind store. The implementation does, because it retries only after a higher promise, which it remembers. With that rule, MODELRUNS runs passed.
+
+## Contention
+
+The design leaves contention to forwarding, and otherwise to backoff. Without forwarding, the first version was correct but failed requests without any fault. These figures are simulated:
+60 clients on 12 coordinators for 3 s, with exponentially distributed syncs.
+
+| Step | Failed `INCR`s or reads at 0.1, 1 and 10 ms per sync | Failed `DEL`s among `SET`s |
+|---|---|---|
+| Poll while a promise is open; the oldest batch has the highest ballot | 17 of 4,387, 40 of 1,744, 30 of 255 | 6 of 30 |
+| Remember the verdict on each change that a poll shows; wait for an accept that only one replica has | 0, 0, 0 | 1 of 30 |
+| Conditional ballots lead cluster time by 28 to 56 ms | 0, 0, 0 | 0 of 30 |
+
+- **Eight changes are not the limit.** A coordinator whose accept was outbid often needed more than eight changes to get its turn, and ended `UNCERTAIN`. A ballot has one line of ancestors, so a poll that shares one
+  change with the last poll inherits its verdict. That needs no larger history.
+- **A blind write erases the evidence.** If two `DEL`s race and a `SET` follows, the loser cannot learn whether it was adopted. Letting blind writes inherit the history would need consensus on that history.
+  Leading the clock instead turns the `SET`s around a proposal into proposals.
+- **Wrong guess: priority by a lead in time.** A lead in proportion to a batch's age keeps the ballots ahead of the clock for as long as anyone waits, so a busy key never returns to blind writes.
+  The lead now advances in steps, only for conditional writes, and age adds only microseconds.
+
+Slow disks still fail requests. With 125 `GET`s, `SET`s and `DEL`s per second on four skewed keys, these of 6,250 failed:
+
+| Step | 1 ms | 5 ms | 10 ms | 20 ms |
+|---|---|---|---|---|
+| Fixed lead | 0 | 1 | 51 | 422 |
+| The lead is at least four prepares | 0 | 1 | 17 | 347 |
+| Also poll four or eight times as often (dropped) | 0 | 2, 3 | 15, 10 | 385, 320 |
+| No `SET` is blind under an open promise, and a waiting one returns to blind | 0 | 3 | 27 | 230 |
+| The lead is at least eight prepares (kept) | 0 | 1 | 13 | 208 |
+
+At 20 ms a proposal takes about 50 ms, so twelve loops that each need a turn exceed the timeout. No backoff can change that. Forwarding a contended key to one loop would, and was not built.
+Neither was letting a waiting `SET` count as overwritten by another's proposal, which forwarding would replace.
+
+## Smaller decisions
+
+- **A key with only a promise is a tombstone of version 0.** Storage, repair and transfers then need no new kind of record, and a prepare is an ordinary store.
+- **The promise is part of the version that a query names as known.** A replica with another promise sends its record, so the reply `MATCHED` hides none, and the wire format did not change.
+- **Every proposal queries first.** Skipping that on a busy key saves one of three round trips, but a batch without a change must query anyway.
+- **`RESETEVENTTIME` lowers every floor under which a report gets `ERR`,** also one within the limit on event times. The design reset only those beyond it, which left five minutes without a remedy.
+- **A header read that needs the disk checks the purged round again.** The model merges and reads in one step. A review found that a purge can erase the promise in between, and two `INCR`s then returned 1.
+- **On a key with reports, a batch ends before a read or `SET` could share a conditional write's `UNCERTAIN`.** A report that is ahead is blind whatever the ballots are.
