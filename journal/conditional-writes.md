@@ -36,7 +36,7 @@ The first change needs one exception, which the model did not find in 400,000 ru
 began, and be older than a write that was acknowledged meanwhile. It is a base only if the query before had shown it. `ProposalTest` has the case.
 
 **A hole in the design.** Seed 1,558,070 of the changed model failed. A blind `SET` timed out, and its retry took a ballot *below* the blind version. The delayed first store then undid an `INCR` that had followed the retry.
-The design never said that a retry must exceed its own blind store. The implementation does, because it retries only after a higher promise, which it remembers. With that rule, MODELRUNS runs passed.
+The design never said that a retry must exceed its own blind store. The implementation does, because it retries only after a higher promise, which it remembers. With that rule, 4 M runs passed.
 
 ## Contention
 
@@ -51,6 +51,8 @@ The design leaves contention to forwarding, and otherwise to backoff. Without fo
 
 - **Eight changes are not the limit.** A coordinator whose accept was outbid often needed more than eight changes to get its turn, and ended `UNCERTAIN`. A ballot has one line of ancestors, so a poll that shares one
   change with the last poll inherits its verdict. That needs no larger history.
+- **On real processes, a stall skips the polls.** With eight pauses of 20 or 100 ms in 5 s, 53 of 38,900 `INCR`s ended `UNCERTAIN`. Only its own loop ever looks for a change, so a new one now replaces that loop's last.
+  With room for 32 loops, none of 45,000 did. Changes older than 10 s are dropped, so a quiet key keeps one entry instead of eight.
 - **A blind write erases the evidence.** If two `DEL`s race and a `SET` follows, the loser cannot learn whether it was adopted. Letting blind writes inherit the history would need consensus on that history.
   Leading the clock instead turns the `SET`s around a proposal into proposals.
 - **Wrong guess: priority by a lead in time.** A lead in proportion to a batch's age keeps the ballots ahead of the clock for as long as anyone waits, so a busy key never returns to blind writes.

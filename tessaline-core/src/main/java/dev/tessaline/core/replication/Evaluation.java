@@ -26,6 +26,7 @@ final class Evaluation {
     private KeyState state;
     private boolean changed;
     private boolean earlierAttempt;
+    private boolean refusesWrongFloor;
     private @Nullable RequestId requestId;
     private int ignoredReportCount;
 
@@ -60,6 +61,21 @@ final class Evaluation {
                     && (newValueBytes >= MAX_NEW_VALUE_BYTES || (state.hasReportHistory() && exposesOthers(request)))) {
                 divisibleBatch.postponeRequestsAfter(request);
             }
+        }
+        return evaluation;
+    }
+
+    /** Like {@link #evaluate}, for a batch of reports. Unless it {@code refusesWrongFloor}, any floor ignores them. */
+    static Evaluation evaluateReports(
+            KeyRequest first,
+            @Nullable VersionedValue base,
+            KeyState state,
+            UpdateTime time,
+            boolean refusesWrongFloor) {
+        var evaluation = new Evaluation(new ArrayList<>(), base, state, time.now());
+        evaluation.refusesWrongFloor = refusesWrongFloor;
+        for (KeyRequest request = first; request != null; request = request.next) {
+            var _ = evaluation.applyRequest(request, time);
         }
         return evaluation;
     }
@@ -112,12 +128,12 @@ final class Evaluation {
         return Math.max(state.getWriteInfo().floor().timestampMicros(), requestId == null ? 0 : requestId.timeMicros());
     }
 
-    VersionedValue createProposal(Version ballot) {
+    VersionedValue createProposal(Version ballot, Versions versions) {
         proposalBallot = changed ? ballot : proposalBallot;
         ChangeHistory history = state.getHistory();
         if (changed) {
             long reply = requestId == null ? 0 : steps.getFirst().result.number();
-            history = history.withChange(new ChangeHistory.Change(ballot, requestId, reply));
+            history = history.withChange(new ChangeHistory.Change(ballot, requestId, reply), versions::isOwnBallot);
         }
         return state.toProposal(ballot, history);
     }
@@ -183,7 +199,7 @@ final class Evaluation {
         if (info.admitsReport(report.version())) {
             return UpdateResult.ofChange(state.withReport(report), 0);
         }
-        if (ResetEventTime.hasWrongFloor(info, time)) {
+        if (refusesWrongFloor && ResetEventTime.hasWrongFloor(info, time)) {
             return UpdateResult.ofError(ResetEventTime.describeWrongFloor(info));
         }
         ignoredReportCount += report.version().equals(info.floor()) ? 0 : 1;

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ProposalOperation extends Operation {
     private final Operation predecessor;
-private final boolean reports;
+    private final boolean reports;
     private final StoredAttempts attempts = new StoredAttempts();
     private final Contention contention;
 
@@ -38,6 +38,7 @@ private final boolean reports;
 
     private Version ballot = Version.NONE;
     private boolean queriesValue;
+    private boolean reportAccepted;
 
     /** The results that the requests get if the running store succeeds. */
     private @Nullable Evaluation outcome;
@@ -45,7 +46,7 @@ private final boolean reports;
     ProposalOperation(Operation predecessor) {
         super(predecessor.context, predecessor.batch);
         this.predecessor = predecessor;
-peerTimeMillis = predecessor.peerTimeMillis;
+        peerTimeMillis = predecessor.peerTimeMillis;
         reports = batch.getFirst().isReport();
         queriesValue = batch.getFirst().needsValue();
         contention = new Contention(context.contention(), batch.getFirst().queuedNanos);
@@ -90,11 +91,11 @@ peerTimeMillis = predecessor.peerTimeMillis;
             return;
         }
         if (!canPropose()) {
-// A report has come here to be rejected by a record that this query has not found, so it is stored blind.
-predecessor.repeatQuery();
-return;
-}
-if (!open && !isPossiblyApplied() && !hasConditionalWrite() && canStoreBlind(result)) {
+            // A report has come here to be rejected by a record that this query has not found, so it is stored blind.
+            predecessor.repeatQuery();
+            return;
+        }
+        if (!open && !isPossiblyApplied() && !hasConditionalWrite() && canStoreBlind(result)) {
             // The proposals that this batch has waited for are over, so it starts again as a blind write.
             batch.failBeforeStore();
             return;
@@ -185,9 +186,10 @@ if (!open && !isPossiblyApplied() && !hasConditionalWrite() && canStoreBlind(res
         if (evaluation.hasChange() && !reports) {
             attempts.addAccept(ballot, evaluation, startsWithSet());
         }
+        reportAccepted |= reports && evaluation.hasChange();
         outcome = evaluation;
         var record = new RecordBuffer();
-        record.setRecord(evaluation.createProposal(ballot));
+        record.setRecord(evaluation.createProposal(ballot, context.versions()));
         getStoreRound().startAfterQuery(StoreRound.Kind.ACCEPT, record, result);
     }
 
@@ -255,6 +257,12 @@ if (!open && !isPossiblyApplied() && !hasConditionalWrite() && canStoreBlind(res
             queryValue();
             return null;
         }
+        if (reports) {
+            // Once the report may have been read, a floor above it is that of a concurrent write, whatever its clock
+            // said.
+            boolean exposed = reportAccepted || state.getHistory().root().equals(findNewestReport());
+            return Evaluation.evaluateReports(batch.getFirst(), base, state, time, !exposed);
+        }
         return Evaluation.evaluate(getFirstUnanswered(), base, state, time, isPossiblyApplied() ? null : batch);
     }
 
@@ -270,6 +278,14 @@ if (!open && !isPossiblyApplied() && !hasConditionalWrite() && canStoreBlind(res
     private void queryValue() {
         queriesValue = true;
         repeatQuery();
+    }
+
+    private Version findNewestReport() {
+        Version newest = batch.getFirst().getRecord().getVersion();
+        for (KeyRequest request = batch.getFirst(); request != null; request = request.next) {
+            newest = Version.max(newest, request.getRecord().getVersion());
+        }
+        return newest;
     }
 
     private boolean startsWithSet() {

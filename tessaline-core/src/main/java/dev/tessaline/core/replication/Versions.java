@@ -11,6 +11,7 @@ import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates the versions of writes. An instance is confined to one data loop.
@@ -28,17 +29,16 @@ public final class Versions {
 
     private static final long MICROS_PER_MILLI = 1000;
 
-    /** The bits of the counter that a write id keeps. */
-    private static final long COUNTER_MASK = (1L << 47) - 1;
-
     private static final Hasher64 HASHER = Hashing.xxh3_64();
 
-    private final long firstWriteId;
+    private static final int RECENT_BALLOT_COUNT = 4096;
+
+    private final @Nullable Version[] recentBallots = new Version[RECENT_BALLOT_COUNT];
+
     private long nextWriteId;
 
     Versions(Environment environment) {
-        firstWriteId = environment.random().nextLong();
-        nextWriteId = firstWriteId;
+        nextWriteId = environment.random().nextLong();
     }
 
     /** Returns a version that depends only on the client's arguments, so that a repeated report has the same one. */
@@ -92,12 +92,18 @@ public final class Versions {
     }
 
     Version createBallot(long timestampMicros) {
-        return new Version(timestampMicros, createWriteId(WriteKind.PLAIN));
+        var ballot = new Version(timestampMicros, createWriteId(WriteKind.PLAIN));
+        recentBallots[getRecentIndex(ballot)] = ballot;
+        return ballot;
     }
 
-    /** Returns whether this instance has probably created {@code ballot}. */
+    /** Returns true only if this instance has created {@code ballot}. It forgets old ones. */
     boolean isOwnBallot(Version ballot) {
-        return (((ballot.writeId() >> 1) - firstWriteId) & COUNTER_MASK) < nextWriteId - firstWriteId;
+        return ballot.equals(recentBallots[getRecentIndex(ballot)]);
+    }
+
+    private static int getRecentIndex(Version ballot) {
+        return (int) (ballot.writeId() >> 1) & (RECENT_BALLOT_COUNT - 1);
     }
 
     private long createWriteId(WriteKind kind) {

@@ -26,8 +26,9 @@ public record RecordExtension(
     public static final RecordExtension NONE = new RecordExtension(Version.NONE, null, null);
 
     /** An upper bound of the encoded size. */
-    public static final int MAX_BYTES = 512;
+    public static final int MAX_BYTES = 2048;
 
+    private static final int MAX_BYTES_WITHOUT_CHANGES = 112;
     private static final int PROMISE_FLAG = 1;
     private static final int WRITE_INFO_FLAG = 2;
     private static final int HISTORY_FLAG = 4;
@@ -90,7 +91,7 @@ public record RecordExtension(
 
     /** Returns an upper bound of the bytes that this extension adds to an encoded record. */
     public int estimateSizeBytes() {
-        return isNone() ? 0 : history == null ? MAX_BYTES / 4 : MAX_BYTES;
+        return isNone() ? 0 : MAX_BYTES_WITHOUT_CHANGES + (history == null ? 0 : history.estimateSizeBytes());
     }
 
     @Override

@@ -157,7 +157,8 @@ final class StoreModel {
         var history = new ChangeHistory(root, root, List.of());
         for (int count = random.nextInt(ChangeHistory.CAPACITY + 2); count > 0; count--) {
             history = history.withChange(
-                    new ChangeHistory.Change(ballot, new RequestId(random.nextLong(), random.nextLong()), count));
+                    new ChangeHistory.Change(ballot, new RequestId(random.nextLong(), random.nextLong()), count),
+                    _ -> false);
         }
         return new RecordExtension(ballot, random.nextBoolean() ? WriteInfo.ofBlindWrite(root) : null, history);
     }

@@ -41,20 +41,71 @@ class ProposalRetryTest extends ProposalFixture {
     }
 
     @Test
-    void anIncrementIsUncertainOnceTheHistoryHasDroppedIt() {
+    void anIncrementIsFoundAfterAnyNumberOfChangesByOneRival() {
         NetworkRule accepts = holdRecords(proposer, second, third);
         var increment = startIncrement(proposer);
         runFor(10);
+        NetworkRule polls = network.drop(
+                packet -> packet.type() == QUERY_TYPE && packet.source().equals(proposer.host));
         dropQueries(rival, third);
         holdPrepares(rival, third);
-        for (int index = 0; index <= ChangeHistory.CAPACITY; index++) {
+        for (int index = 0; index < 50; index++) {
             cluster.awaitResult(startIncrement(rival));
         }
 
         accepts.release();
+        polls.remove();
+
+        assertThat(cluster.awaitResult(increment)).isEqualTo(1);
+        assertThat(readValue()).isEqualTo("51");
+    }
+
+    @Test
+    void anIncrementIsUncertainOnceTheHistoryHasDroppedIt() {
+        NetworkRule accepts = holdRecords(proposer, second, third);
+        var increment = startIncrement(proposer);
+        runFor(10);
+        NetworkRule polls = network.drop(
+                packet -> packet.type() == QUERY_TYPE && packet.source().equals(proposer.host));
+        dropQueries(rival, third);
+        holdPrepares(rival, third);
+        // No change replaces one with a request id.
+        for (int nonce = 0; nonce <= ChangeHistory.CAPACITY; nonce++) {
+            var requestId = new RequestId((cluster.simulation.getTrueTimeMillis() + 60) * 1000, nonce);
+            cluster.awaitResult(startUpdate(rival, new IdentifiedUpdate(requestId, new Increment(1))));
+        }
+
+        accepts.release();
+        polls.remove();
 
         assertThat(cluster.awaitFailure(increment)).isEqualTo(RequestException.Kind.UNCERTAIN);
-        assertThat(readValue()).isEqualTo("10");
+        assertThat(readValue()).isEqualTo(Integer.toString(ChangeHistory.CAPACITY + 2));
+    }
+
+    @Test
+    void aQuietKeyKeepsOnlyItsLastChange() {
+        for (var node : List.of(proposer, rival, reader)) {
+            runFor(11_000);
+            cluster.awaitResult(startIncrement(node));
+        }
+        runFor(50);
+
+        assertThat(first.getStoredRecord(KEY).extension().history().changes()).hasSize(1);
+    }
+
+    @Test
+    void aReportThatWasReadIsNotRefusedUnderTheWrongFloorOfAConcurrentWrite() {
+        NetworkRule stores = holdRecords(proposer, second, third);
+        var report = proposer.setNewer(KEY, cluster.simulation.getTrueTimeMillis(), "10");
+        runFor(120);
+        holdPrepares(rival, third);
+        rival.host.setClockSkew(Duration.ofMinutes(1));
+        assertThat(cluster.awaitResult(startIncrement(rival))).isEqualTo(11);
+
+        stores.release();
+
+        cluster.awaitResult(report);
+        assertThat(readValue()).isEqualTo("11");
     }
 
     @Test

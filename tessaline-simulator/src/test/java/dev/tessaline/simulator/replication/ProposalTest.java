@@ -76,6 +76,9 @@ class ProposalTest extends ProposalFixture {
     void aBatchEndsOnceItsNewValuesAreLarge() {
         int length = VersionedValue.MAX_VALUE_BYTES / 2;
         cluster.awaitResult(rival.set(KEY, "x".repeat(length)));
+        runFor(500);
+        List<Packet> prepares = recordPackets(
+                packet -> hasPrepare(packet) && packet.destination().equals(first.host));
         List<CompletableFuture<UpdateResult>> appends = IntStream.range(0, 9)
                 .mapToObj(_ -> startUpdate(proposer, new Append(toBytes("y"))))
                 .toList();
@@ -84,7 +87,7 @@ class ProposalTest extends ProposalFixture {
                 .extracting(append -> cluster.awaitResult(append).number() - length)
                 .containsExactly(1L, 2L, 3L, 4L, 5L, 6L, 7L, 8L, 9L);
         // The first runs alone, and four values of half the limit fill a batch.
-        assertThat(first.getStoredRecord(KEY).extension().history().changes()).hasSize(3);
+        assertThat(prepares).hasSize(3);
     }
 
     @Test

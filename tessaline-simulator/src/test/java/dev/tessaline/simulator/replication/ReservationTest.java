@@ -1,19 +1,19 @@
 package dev.tessaline.simulator.replication;
 
-import dev.tessaline.core.replication.protocol.RequestBatch;
-import dev.tessaline.core.replication.protocol.RequestKind;
-import dev.tessaline.simulator.environment.Packet;
-import dev.tessaline.core.store.Key;
-import dev.tessaline.core.wire.WireReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.replication.ReservationKeys;
 import dev.tessaline.core.replication.command.Increment;
+import dev.tessaline.core.replication.protocol.RequestBatch;
+import dev.tessaline.core.replication.protocol.RequestKind;
+import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteKind;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.simulator.environment.Packet;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,35 +62,37 @@ class ReservationTest extends ProposalFixture {
     }
 
     @Test
-void aReportIsNotProposedIfTheRecordThatRejectedItIsGone() {
-Key key = Key.of("purged");
-List.of(first, second, third).forEach(node -> {
-node.replicatedRound = START_MILLIS * 1000;
-node.purgedRound = node.replicatedRound;
-});
-first.plantRecord(key, START_MILLIS * 1000 + 500, "uncertain");
-// Only the query for the header reaches the replica with that record.
-network.drop(packet -> {
-if (packet.type() != QUERY_TYPE) {
-return false;
-}
-var batch = new RequestBatch(RequestKind.QUERY);
-batch.decode(new WireReader(packet.payload()));
-return batch.getRequestCount() > 0 && packet.destination().equals((batch.getRequest(0).getMaxValueBytes() == 0 ? third : first).host);
-});
-List<Packet> prepares = recordPackets(ProposalFixture::hasPrepare);
-var report = proposer.setNewer(key, 2000, "report");
-runFor(20);
-first.host.crash();
-network.heal();
+    void aReportIsNotProposedIfTheRecordThatRejectedItIsGone() {
+        Key key = Key.of("purged");
+        List.of(first, second, third).forEach(node -> {
+            node.replicatedRound = START_MILLIS * 1000;
+            node.purgedRound = node.replicatedRound;
+        });
+        first.plantRecord(key, START_MILLIS * 1000 + 500, "uncertain");
+        // Only the query for the header reaches the replica with that record.
+        network.drop(packet -> {
+            if (packet.type() != QUERY_TYPE) {
+                return false;
+            }
+            var batch = new RequestBatch(RequestKind.QUERY);
+            batch.decode(new WireReader(packet.payload()));
+            return batch.getRequestCount() > 0
+                    && packet.destination().equals((batch.getRequest(0).getMaxValueBytes() == 0 ? third : first).host);
+        });
+        List<Packet> prepares = recordPackets(ProposalFixture::hasPrepare);
+        var report = proposer.setNewer(key, 2000, "report");
+        runFor(20);
+        first.host.crash();
+        network.heal();
 
-cluster.awaitResult(report);
+        cluster.awaitResult(report);
 
-assertThat(prepares).isEmpty();
-assertThat(cluster.awaitResult(reader.get(key))).isEqualTo("report");
-}
+        assertThat(prepares).isEmpty();
+        assertThat(cluster.awaitResult(reader.get(key))).isEqualTo("report");
+    }
 
-@Test void anUpdateIsRefusedAlone() {
+    @Test
+    void anUpdateIsRefusedAlone() {
         var _ = proposer.get(KEY);
         var set = proposer.set(KEY, "1");
         var increment = startUpdate(proposer, new Increment(1));
