@@ -40,8 +40,8 @@ proposal is on any disk, every quorum must know its ballot. It catches a merge t
 having to lose a race.
 
 General runs seldom let three coordinators meet within a millisecond. Runs with contention cost about the same, and send mostly such bursts.
-They did not catch mutations sooner, but found two of the bugs below. Four mutations survived over 100 such runs or need clocks to differ, and
-have directed tests in `PartialStoreTest`.
+They did not catch mutations sooner, but found two of the bugs below. The mutations that neither kind caught reliably
+have directed tests, four of them in `PartialStoreTest`.
 
 ## Bugs found
 
@@ -53,10 +53,12 @@ have directed tests in `PartialStoreTest`.
 | `AVAILABILITY` | The fix of that split a batch, which then restarted as a blind write, was joined again, and looped until its deadline. |
 | `REPORT_ORDER` | A restored value kept the hash in its floor, so a report of the same millisecond replaced it. |
 | `P6_LINEARIZABILITY` | Under wrong clocks, a report that another proposal had adopted got `ERR`, which means that it was not applied. |
+| `FEATURE_LEVEL` | During an upgrade, a report whose second query missed the record that had superseded it sent a prepare. |
 | `STALE_QUORUM` | A read behind a change returned a version that no replica had. Clients could not see it. |
 
 Moving ballots ahead of cluster time also made two directed tests pass without the rules that they test, which only the mutations showed.
 
 The checkers had mistakes too. A `DEL` and a restore can share one ballot, so that ballot is not a tombstone's. Two floors of one microsecond
 differ in their write ids, and mean the same. And the limit on a catch-up allows for records but not for changes, so two runs with
-contention at 5,000 B/s finished 35 and 47 s late; those runs now stream at the default rate.
+contention at 5,000 B/s finished 35 and 47 s late, and one general run 87 s late. The limit stays as it was. Runs with contention now stream at the
+default rate, and general runs with that throttle and a long change log send a tenth of the bursts on mixed keys.

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One client request and, once it is done, its result. */
@@ -19,6 +20,7 @@ public final class Call {
     private @Nullable Outcome outcome;
     private @Nullable RequestException failure;
     private int valueId;
+    private BooleanSupplier mayErrorFollowEffect = () -> false;
     private String description = "a call";
     private final Map<String, KeyReply> repliesByError = new HashMap<>();
     private KeyReply reply = new KeyReply.Acknowledgement();
@@ -64,6 +66,11 @@ public final class Call {
         repliesByError.put(message, errorReply);
     }
 
+    /** Lets the call take effect before its reply although that is ERR, if {@code condition} holds then. */
+    void allowEffectBeforeError(BooleanSupplier condition) {
+        mayErrorFollowEffect = condition;
+    }
+
     void completeWithFailure(RequestException cause) {
         KeyReply errorReply = repliesByError.get(cause.getMessage());
         if (errorReply != null) {
@@ -87,7 +94,8 @@ public final class Call {
     /** Records the outcome of this call, once it has one, as that of {@code keyCall}. */
     void recordOutcomeIn(KeyHistory history, KeyCall keyCall) {
         addListener(() -> {
-            if (outcome == Outcome.OK) {
+            boolean refusedWithError = failure != null && failure.getKind() == RequestException.Kind.ERR;
+            if (outcome == Outcome.OK || (refusedWithError && mayErrorFollowEffect.getAsBoolean())) {
                 history.recordReply(keyCall, reply);
             } else if (outcome == Outcome.REFUSED) {
                 history.recordRefusal(keyCall);

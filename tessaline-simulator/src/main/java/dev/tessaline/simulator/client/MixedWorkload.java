@@ -7,6 +7,7 @@ import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.RequestId;
 import dev.tessaline.simulator.environment.Simulation;
+import dev.tessaline.simulator.environment.WallClockRange;
 import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
@@ -18,7 +19,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -51,7 +51,7 @@ final class MixedWorkload {
     private final Simulation simulation;
     private final CheckedClient client;
     private final Workload workload;
-    private final LongSupplier maxWriteTimeMillis;
+    private final boolean correctClusterTime;
     private final RandomGenerator random;
     private final List<MixedKey> activeKeys = new ArrayList<>();
     private final List<MixedKeyClient> allClients = new ArrayList<>();
@@ -75,12 +75,12 @@ final class MixedWorkload {
         RESETEVENTTIME
     }
 
-    MixedWorkload(NodeRegistry nodes, CheckedClient client, Workload workload, LongSupplier maxWriteTimeMillis) {
+    MixedWorkload(NodeRegistry nodes, CheckedClient client, Workload workload, boolean correctClusterTime) {
         this.nodes = nodes;
         this.simulation = nodes.getSimulation();
         this.client = client;
         this.workload = workload;
-        this.maxWriteTimeMillis = maxWriteTimeMillis;
+        this.correctClusterTime = correctClusterTime;
         this.random = simulation.createRandom();
         while (activeKeys.size() < KEY_COUNT) {
             activeKeys.add(new MixedKey());
@@ -137,6 +137,12 @@ final class MixedWorkload {
         });
     }
 
+    private long getMaxWriteTimeMillis() {
+        WallClockRange clocks = simulation.getWallClockRange();
+        return (correctClusterTime ? clocks.getTrueMillis() : clocks.getLatestMillis())
+                + TimeChecker.PLAIN_WRITE_TOLERANCE_MILLIS;
+    }
+
     private <T> T drawElement(List<T> elements) {
         return elements.get(random.nextInt(elements.size()));
     }
@@ -164,7 +170,9 @@ final class MixedWorkload {
                 commands.add(random.nextBoolean() ? Command.SET : Command.DEL);
             }
             keyClient = client.createMixedKeyClient(
-                    Key.of("mixed-" + allClients.size()), new MixedKeyClient.Settings(hasReports, maxWriteTimeMillis));
+                    Key.of("mixed-" + allClients.size()),
+                    new MixedKeyClient.Settings(
+                            hasReports, correctClusterTime, MixedWorkload.this::getMaxWriteTimeMillis));
             allClients.add(keyClient);
         }
 

@@ -2,7 +2,6 @@ package dev.tessaline.simulator.client;
 
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.store.Key;
-import dev.tessaline.simulator.environment.WallClockRange;
 import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
 import dev.tessaline.simulator.time.Scheduler;
@@ -77,13 +76,7 @@ public final class Workload {
      * @param correctClusterTime whether the clocks of at most one rack are wrong
      */
     public void startMixedRequests(Duration meanInterval, boolean correctClusterTime) {
-        WallClockRange clocks = nodes.getSimulation().getWallClockRange();
-        mixedWorkload = new MixedWorkload(
-                nodes,
-                client,
-                this,
-                () -> (correctClusterTime ? clocks.getTrueMillis() : clocks.getLatestMillis())
-                        + TimeChecker.PLAIN_WRITE_TOLERANCE_MILLIS);
+        mixedWorkload = new MixedWorkload(nodes, client, this, correctClusterTime);
         mixedWorkload.sendPeriodicBurst(meanInterval);
     }
 

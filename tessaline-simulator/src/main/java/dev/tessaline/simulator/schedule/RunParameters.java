@@ -35,6 +35,9 @@ record RunParameters(
         int maxFaultGapMillis,
         int maxFaultDurationMillis) {
 
+    private static final int LONG_CHANGE_LOG_CAPACITY = 1 << 20;
+    private static final int LOW_BYTES_PER_SECOND = 5_000;
+
     static RunParameters draw(RandomChoices random) {
         RunProfile profile = RunProfile.draw(random);
         boolean severe = profile.isSevere();
@@ -49,7 +52,7 @@ record RunParameters(
                 new ClusterSettings(random.drawElement(List.of(1, 1, 2, 4)), 2, Integer.MAX_VALUE, protocol),
                 drawWorkload(random),
                 severe ? drawNetwork(random) : NetworkConditions.RELIABLE,
-                random.drawElement(List.of(2, 30, 1 << 20)),
+                random.drawElement(List.of(2, 30, LONG_CHANGE_LOG_CAPACITY)),
                 drawFaultKinds(random, profile),
                 random.drawInt(4, 30),
                 random.drawElement(List.of(300, 2000, 8000)),
@@ -77,7 +80,7 @@ record RunParameters(
                         .withLoss(random.drawElement(List.of(0.0, 0.02, 0.1)))
                         .withDuplication(random.drawElement(List.of(0.0, 0.1)))
                         .withLongDelays(random.drawElement(List.of(0.05, 0.15, 0.3)), random.drawMillis(10, 300)),
-                random.drawElement(List.of(2, 1 << 20)),
+                random.drawElement(List.of(2, LONG_CHANGE_LOG_CAPACITY)),
                 List.of(
                         FaultKind.PARTITION_NODE,
                         FaultKind.CUT_ONE_WAY,
@@ -91,6 +94,16 @@ record RunParameters(
                 random.drawInt(6, 12),
                 2000,
                 1000);
+    }
+
+    /**
+     * Returns the mean time between the bursts on mixed keys. A catch-up fetches every logged change, for which the limit on
+     * recovery does not allow. So bursts are rarer if the log is long and the throttle is tight.
+     */
+    Duration getMixedBurstInterval() {
+        boolean slowCatchUp = changeLogCapacity == LONG_CHANGE_LOG_CAPACITY
+                && cluster.protocol().repair().streaming().bytesPerSecond() == LOW_BYTES_PER_SECOND;
+        return workload.meanInterval().multipliedBy(slowCatchUp ? 20 : 2);
     }
 
     private static OwnershipSettings drawOwnership(RandomChoices random) {
@@ -114,7 +127,7 @@ record RunParameters(
                         1000,
                         random.drawElement(List.of(2, 8, 4096)),
                         random.drawElement(List.of(1, 2, 8)),
-                        random.drawElement(List.of(5_000, 400_000_000)),
+                        random.drawElement(List.of(LOW_BYTES_PER_SECOND, 400_000_000)),
                         random.drawMillis(300, 3000)),
                 new RepairSettings.Polling(random.drawMillis(100, 10_000), random.drawElement(List.of(256, 4096))),
                 new RepairSettings.Purging(

@@ -129,8 +129,7 @@ public final class SeedRun {
             workload.startMixedRequests(context.random.drawMillis(15, 80), clocks.isConfinedToOneRack());
             counts.put("runs with contention", 1L);
         } else if (seed % SEEDS_PER_RUN_WITHOUT_MIXED_KEYS != 0) {
-            workload.startMixedRequests(
-                    context.parameters.workload().meanInterval().multipliedBy(2), clocks.isConfinedToOneRack());
+            workload.startMixedRequests(context.parameters.getMixedBurstInterval(), clocks.isConfinedToOneRack());
         }
         BackupClient backups = seed % SEEDS_PER_BACKUP_RUN == 0
                 ? cluster.getClient().startBackups(context.nodes, workload.getRegisterKeys())

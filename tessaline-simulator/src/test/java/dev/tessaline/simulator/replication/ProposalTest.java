@@ -225,8 +225,9 @@ class ProposalTest extends ProposalFixture {
         holdPrepares(proposer, third);
         NetworkRule prepare = holdPrepares(proposer, first);
         var swap = startUpdate(proposer, createSwap("swapped"));
-        // The SET is blind only once cluster time has passed the ballot.
+        // The SET is blind only if it sees no promise, and gets votes only once cluster time has passed the ballot.
         runFor(100);
+        dropQueries(rival, second);
         holdRecords(rival, first);
         cluster.awaitResult(rival.set(KEY, "later"));
         holdRecords(reader, second, third);
