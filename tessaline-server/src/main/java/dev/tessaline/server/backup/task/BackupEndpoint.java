@@ -173,6 +173,7 @@ public final class BackupEndpoint implements Closeable {
         OptionalLong writeTimesStartMicros = node.getBackupService().getWriteTimesStartMicros();
         return new ReplicaSummary(
                 "%016x".formatted(localProcess.getClusterId()),
+                true,
                 localProcess.isActive(FeatureLevel.LEVEL_5),
                 settings.slotCount(),
                 Runtime.getRuntime().availableProcessors(),

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a node can do for a backup or restore; {@link LocalRestore} defines the ranges and rounds of a restore.
  *
+ * @param fencingWrites always true; without it, the command of release 0.6.0 takes the node for one of 0.5.0
  * @param level5Active whether every member has proposals and record extensions
  * @param taskSlotCount the tasks that it runs at a time
  * @param runningBackupIds the backups whose command has polled it in the last seconds
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ReplicaSummary(
         String clusterId,
+        boolean fencingWrites,
         boolean level5Active,
         int taskSlotCount,
         int coreCount,

@@ -132,6 +132,7 @@ class BackupJobTest {
                 new ReplicaSummary(
                         foreignSummaryCount.getAndDecrement() > 0 ? "2" : "1",
                         true,
+                        true,
                         1,
                         1,
                         true,

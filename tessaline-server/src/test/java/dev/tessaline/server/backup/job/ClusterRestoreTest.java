@@ -282,6 +282,7 @@ class ClusterRestoreTest {
         List<TokenRange> loadedRanges = loadedRacks.contains(rack) ? List.of(TokenRange.ALL) : List.of();
         return new ReplicaSummary(
                 "1",
+                true,
                 level5Active,
                 1,
                 1,

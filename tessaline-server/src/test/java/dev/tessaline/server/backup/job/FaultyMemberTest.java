@@ -107,6 +107,7 @@ class FaultyMemberTest {
             return new ReplicaSummary(
                     "1",
                     true,
+                    true,
                     1,
                     1,
                     false,
