@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 final class ProposalOperation extends Operation {
     private final Operation predecessor;
     private final boolean reports;
+
+    /** Whether the batch began with a conditional write, which it may have postponed since, and would get back. */
+    private final boolean conditional;
+
     private final StoredAttempts attempts = new StoredAttempts();
     private final Contention contention;
 
@@ -48,6 +52,7 @@ final class ProposalOperation extends Operation {
         this.predecessor = predecessor;
         peerTimeMillis = predecessor.peerTimeMillis;
         reports = batch.getFirst().isReport();
+        conditional = hasConditionalWrite();
         queriesValue = batch.getFirst().needsValue();
         contention = new Contention(context.contention(), batch.getFirst().queuedNanos);
     }
@@ -95,7 +100,7 @@ final class ProposalOperation extends Operation {
             predecessor.repeatQuery();
             return;
         }
-        if (!open && !isPossiblyApplied() && !hasConditionalWrite() && canStoreBlind(result)) {
+        if (!open && !isPossiblyApplied() && !conditional && canStoreBlind(result)) {
             // The proposals that this batch has waited for are over, so it starts again as a blind write.
             batch.failBeforeStore();
             return;

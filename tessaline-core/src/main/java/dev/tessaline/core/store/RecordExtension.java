@@ -26,7 +26,7 @@ public record RecordExtension(
     public static final RecordExtension NONE = new RecordExtension(Version.NONE, null, null);
 
     /** An upper bound of the encoded size. */
-    public static final int MAX_BYTES = 2048;
+    public static final int MAX_BYTES = 1600;
 
     private static final int MAX_BYTES_WITHOUT_CHANGES = 112;
     private static final int PROMISE_FLAG = 1;

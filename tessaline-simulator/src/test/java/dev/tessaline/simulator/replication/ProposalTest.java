@@ -6,6 +6,7 @@ import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.ScanPage;
 import dev.tessaline.core.replication.UpdateResult;
+import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.replication.command.Append;
 import dev.tessaline.core.replication.command.Increment;
 import dev.tessaline.core.ring.TokenRange;
@@ -18,7 +19,10 @@ import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.environment.Packet;
 import dev.tessaline.simulator.environment.SimulatedHost;
 import dev.tessaline.simulator.replication.StaticCluster.TestNode;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -70,6 +74,46 @@ class ProposalTest extends ProposalFixture {
         assertThat(cluster.awaitFailure(invalid)).isEqualTo(RequestException.Kind.ERR);
         assertThat(prepares).hasSize(1);
         assertThat(readValue()).isEqualTo("texts");
+    }
+
+    /** A key with a report history splits its batches. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyPipelineOfFourCommandsSucceedsInOrder(boolean hasReportHistory) {
+        if (hasReportHistory) {
+            cluster.awaitResult(rival.setNewer(KEY, 1000, "ignored"));
+        }
+        for (int pipeline = 0; pipeline < 256; pipeline++) {
+            cluster.awaitResult(rival.set(KEY, "0"));
+            runFor(100);
+            var _ = proposer.get(KEY);
+            Map<CompletableFuture<?>, Optional<?>> expectedResults = new LinkedHashMap<>();
+            Long value = 0L;
+            for (int index = 0; index < 4; index++) {
+                switch ((pipeline >> (2 * index)) & 3) {
+                    case 0 ->
+                        expectedResults.put(
+                                proposer.get(KEY), Optional.ofNullable(value).map(String::valueOf));
+                    case 1 -> {
+                        expectedResults.put(proposer.set(KEY, "10").thenApply(_ -> null), Optional.empty());
+                        value = 10L;
+                    }
+                    case 2 -> {
+                        expectedResults.put(
+                                proposer.delete(KEY).thenApply(WriteResult::keyExisted), Optional.of(value != null));
+                        value = null;
+                    }
+                    default -> {
+                        value = value == null ? 1 : value + 1;
+                        expectedResults.put(startIncrement(proposer), Optional.of(value));
+                    }
+                }
+            }
+
+            expectedResults.forEach(
+                    (result, expected) -> assertThat(Optional.<Object>ofNullable(cluster.awaitResult(result)))
+                            .isEqualTo(expected));
+        }
     }
 
     @Test
