@@ -51,6 +51,7 @@ final class AuditedCluster {
     private final Map<NodeProcess, Incarnation> incarnations = new HashMap<>();
     private final List<String> mountPoints = new ArrayList<>();
     private volatile List<NodeAddress> addresses;
+    private boolean upgrading;
 
     AuditedCluster(Testbed testbed, Recording recording, BulkKeys bulkKeys) {
         this.bulkKeys = bulkKeys;
@@ -187,7 +188,16 @@ final class AuditedCluster {
     /** Expects success of every call to {@code nodes} that starts and ends during {@code action}. */
     void expectServed(String situation, List<NodeProcess> nodes, Action action)
             throws IOException, InterruptedException {
-        expectCalls("served while " + situation, nodes, action, Call::isSuccessful);
+        expectCalls(
+                "served while " + situation,
+                nodes,
+                action,
+                call -> call.isSuccessful() || (upgrading && call.isRefusedUntilUpgrade()));
+    }
+
+    /** From now on, {@link #expectServed} accepts the refusal of a command that needs the new feature level. */
+    void beginUpgrade() {
+        upgrading = true;
     }
 
     /** Expects an error reply within the request timeout for every call to {@code nodes} during the next seconds. */

@@ -41,6 +41,13 @@ final class BlockingConnection implements Closeable {
         }
     }
 
+    private static String getErrorCode(String line) {
+        if (line.startsWith("ERR reply must be at most")) {
+            return Call.REPLY_TOO_LARGE;
+        }
+        return line.endsWith("finish the upgrade first") ? Call.NEEDS_UPGRADE : line.split(" ", 2)[0].intern();
+    }
+
     /** Sends the buffered commands, and returns a byte array, a string, a list, an {@link ErrorReply} or null. */
     @Nullable
     Object readReply() throws IOException {
@@ -49,11 +56,7 @@ final class BlockingConnection implements Closeable {
         String line = readLine();
         return switch (type) {
             case '+', ':' -> line;
-            case '-' ->
-                new ErrorReply(
-                        line.startsWith("ERR reply must be at most")
-                                ? Call.REPLY_TOO_LARGE
-                                : line.split(" ", 2)[0].intern());
+            case '-' -> new ErrorReply(getErrorCode(line));
             case '$' -> line.equals("-1") ? null : readBulkString(Integer.parseInt(line));
             case '*' -> readArray(Integer.parseInt(line));
             default -> throw new IllegalStateException("expected a RESP2 reply, got " + type + line);

@@ -15,8 +15,11 @@ record Call(
         Access access, String command, String node, long pipelineId, long startMicros, long endMicros, String result) {
     static final String OK = "OK";
     static final String DISCONNECTED = "DISCONNECTED";
-    /** The only ERR that the workload can cause: an MGET of large values exceeds a small node's client buffers. */
+    /** The ERR for an MGET of large values that exceeds a small node's client buffers. */
     static final String REPLY_TOO_LARGE = "REPLY_TOO_LARGE";
+
+    /** The ERR for a command that needs a feature level which the cluster has not reached. */
+    static final String NEEDS_UPGRADE = "NEEDS_UPGRADE";
 
     private static final Set<String> REFUSALS = Set.of("NOQUORUM", "OVERLOADED", "NOTREADY");
 
@@ -31,9 +34,14 @@ record Call(
         return RESENT_REFUSALS.contains(result);
     }
 
+    boolean isRefusedUntilUpgrade() {
+        return command.equals("RESTOREREPORT") && result.equals(NEEDS_UPGRADE);
+    }
+
     boolean isRefused() {
         return REFUSALS.contains(result)
                 || isResentByClients()
+                || isRefusedUntilUpgrade()
                 || (command.equals("MGET") && result.equals(REPLY_TOO_LARGE));
     }
 

@@ -20,6 +20,7 @@ final class UpgradeScenario {
     void injectFaults() throws IOException, InterruptedException {
         String oldLauncher = audit.cluster.getNode(0).getLauncher();
         String newLauncher = Commands.getLauncher();
+        audit.beginUpgrade();
         crashRack(0, "upgraded", node -> node.setLauncher(newLauncher));
         crashRack(1, "of the old release", _ -> {});
         crashRack(0, "downgraded", node -> node.setLauncher(oldLauncher));
@@ -37,7 +38,7 @@ final class UpgradeScenario {
         audit.killNodes(audit.cluster.getNodes());
         audit.restoreCluster();
 
-        // The last crash finds some nodes at the new feature level, and usually others still at the old one.
+        // The last crash comes as the feature level rises.
         audit.killNodes(audit.getRack(2));
         audit.getRack(2).forEach(node -> node.setLauncher(newLauncher));
         audit.cluster.startStoppedNodes();
