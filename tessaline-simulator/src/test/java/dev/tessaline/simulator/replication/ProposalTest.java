@@ -19,9 +19,8 @@ import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.environment.Packet;
 import dev.tessaline.simulator.environment.SimulatedHost;
 import dev.tessaline.simulator.replication.StaticCluster.TestNode;
-import java.util.LinkedHashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -87,7 +86,7 @@ class ProposalTest extends ProposalFixture {
             cluster.awaitResult(rival.set(KEY, "0"));
             runFor(100);
             var _ = proposer.get(KEY);
-            Map<CompletableFuture<?>, Optional<?>> expectedResults = new LinkedHashMap<>();
+            IdentityHashMap<CompletableFuture<?>, Optional<?>> expectedResults = new IdentityHashMap<>();
             Long value = 0L;
             for (int index = 0; index < 4; index++) {
                 switch ((pipeline >> (2 * index)) & 3) {
