@@ -175,8 +175,8 @@ class ConnectionLimitsTest {
         server.service.enforcesReadLimit = true;
         server.stopClock();
         fillBuffers();
-        client.send(write + "\r\nSTRLEN large\r\nINCR counter\r\n");
-        server.service.awaitRequests(6);
+        client.send(write + "\r\nSTRLEN large\r\n");
+        server.service.awaitRequests(5);
         server.advanceClock(Duration.ofSeconds(2));
         Thread.sleep(100);
 
@@ -184,16 +184,21 @@ class ConnectionLimitsTest {
 
         assertThat(client.readReply().equals(expectedFormat.formatted(LARGE_VALUE)))
                 .isTrue();
-        assertThat(client.readReply() + client.readReply()).isEqualTo(expectedLength + ":1");
+        assertThat(client.readReply()).isEqualTo(expectedLength);
     }
 
-    @Test
-    void conditionalWriteWithoutRoomStaysAheadOfALaterWriteOfItsKey() throws Exception {
+    /** The first one of a connection starts again, so it outlasts its deadline. Any other waits within that. */
+    @ParameterizedTest
+    @CsvSource({"INCR counter, 0", "DEL counter, 2"})
+    void conditionalWriteWithoutRoomStaysAheadOfALaterWriteOfItsKey(String earlierWrite, int waitSeconds)
+            throws Exception {
         server.service.enforcesReadLimit = true;
         server.stopClock();
         fillBuffers();
+        assertThat(client.runInline(earlierWrite)).startsWith(":");
         client.send("APPEND large y\r\nSET large new\r\nGET large\r\n");
-        server.service.awaitRequests(4);
+        server.service.awaitRequests(5);
+        server.advanceClock(Duration.ofSeconds(waitSeconds));
         Thread.sleep(100);
 
         server.service.releaseBlocked();

@@ -72,6 +72,10 @@ class RandomPipelinesTest {
             for (int index = 0; index < PIPELINE_COUNT; index++) {
                 // Only a later write of its key keeps a command from starting again.
                 boolean mayOverload = index % 3 == 0;
+                // Small values lower the estimate, so that the next large one exceeds it.
+                for (int count = 0; index % 3 == 2 && count < 8; count++) {
+                    assertThat(client.runInline("GET absent")).isEqualTo("$-1");
+                }
                 List<Exchange> exchanges = index % 3 == 2
                         ? IntStream.range(0, KEY_COUNT)
                                 .mapToObj(keyIndex ->
@@ -134,8 +138,7 @@ class RandomPipelinesTest {
             if (choice > 7) {
                 return createUpdate(key);
             }
-            String value = Character.toString(random.nextInt('a', 'z'))
-                    .repeat(VALUE_SIZES.get(random.nextInt(VALUE_SIZES.size())));
+            String value = createValue();
             return new Exchange(List.of("SET", key, value), false, () -> {
                 values.put(key, value);
                 return "+OK";
@@ -143,7 +146,7 @@ class RandomPipelinesTest {
         }
 
         private Exchange createUpdate(String key) {
-            String value = Character.toString(random.nextInt('A', 'Z'));
+            String value = createValue();
             return switch (random.nextInt(4)) {
                 case 0 -> new Exchange(List.of("GETSET", key, value), true, () -> formatValue(values.put(key, value)));
                 case 1 ->
@@ -153,10 +156,15 @@ class RandomPipelinesTest {
                             () -> formatValue(values.putIfAbsent(key, value)));
                 default ->
                     new Exchange(
-                            List.of("APPEND", key, value),
+                            List.of("APPEND", key, "+"),
                             true,
-                            () -> ":" + values.merge(key, value, String::concat).length());
+                            () -> ":" + values.merge(key, "+", String::concat).length());
             };
+        }
+
+        private String createValue() {
+            return Character.toString(random.nextInt('a', 'z'))
+                    .repeat(VALUE_SIZES.get(random.nextInt(VALUE_SIZES.size())));
         }
 
         private static String formatValue(String value) {

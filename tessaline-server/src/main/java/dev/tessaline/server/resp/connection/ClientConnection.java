@@ -64,6 +64,9 @@ public final class ClientConnection {
     /** The sequence number of the last command that reads a value, as a conditional write does too. */
     private long lastReadNumber = -1;
 
+    /** The sequence number of the first write that reads a value, whose size nothing predicts. */
+    private long firstUpdateNumber = -1;
+
     private boolean refusingInput;
     /** The refused commands that follow {@code requests}. Their replies are equal, so they take no memory until they are written. */
     private long unwrittenRefusalCount;
@@ -237,6 +240,9 @@ public final class ClientConnection {
         }
         if (operation.readsValue()) {
             lastReadNumber = command.getSequenceNumber();
+            if (firstUpdateNumber < 0 && operation.isWrite()) {
+                firstUpdateNumber = lastReadNumber;
+            }
         }
     }
 
@@ -420,11 +426,13 @@ public final class ClientConnection {
         }
     }
 
-    /** Returns whether an unanswered command has a poor estimate of its value's size, and would find no room for a large one. */
+    /** Returns whether an unanswered command has a poor estimate of its value's size, and may find no room for it. */
     private boolean mayNeedRestart() {
-        return server.getBudget().hasWaiter()
-                && session.valueSizes.hasFewValues()
-                && requests.element().getSequenceNumber() <= lastReadNumber;
+        long oldestNumber = requests.element().getSequenceNumber();
+        return oldestNumber <= firstUpdateNumber
+                || (server.getBudget().hasWaiter()
+                        && session.valueSizes.hasFewValues()
+                        && oldestNumber <= lastReadNumber);
     }
 
     private boolean canDispatch() {
