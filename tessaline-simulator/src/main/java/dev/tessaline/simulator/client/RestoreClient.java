@@ -14,7 +14,6 @@ import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.simulator.check.Check;
 import dev.tessaline.simulator.check.CheckFailure;
-import dev.tessaline.simulator.environment.Simulation;
 import dev.tessaline.simulator.node.NodeObserver;
 import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
@@ -155,7 +154,7 @@ public final class RestoreClient implements NodeObserver {
             switch (random.nextInt(3)) {
                 case 0 -> writeDuringJob();
                 case 1 -> writeAfterReadingJobValue();
-                default -> writeValueForVersion(createValue(), this::writeDuringLimitedRestore);
+                default -> writeValue(createValue(), this::writeDuringLimitedRestore);
             }
         }
 
@@ -201,14 +200,10 @@ public final class RestoreClient implements NodeObserver {
             });
         }
 
-        /** The times of the restore end at the key's {@code version}, which every later SET exceeds. */
-        private void writeDuringLimitedRestore(Version version) {
-            Simulation simulation = nodes.getSimulation();
-            if (!simulation.getWallClockRange().hasFutureTimestamps()) {
-                writeDuringLimitedRestore(version.timestampMicros());
-            } else if (clusterTimeCorrect) {
-                // A timestamp far in the future is not the time of its write, so the times end between the two SETs.
-                long beforeMillis = simulation.getTrueTimeMillis() + TimeChecker.TOLERANCE_MILLIS;
+        /** The times of the restore end between the last SET and the next, by the tolerance of cluster time from each. */
+        private void writeDuringLimitedRestore() {
+            if (clusterTimeCorrect) {
+                long beforeMillis = nodes.getSimulation().getTrueTimeMillis() + TimeChecker.TOLERANCE_MILLIS;
                 scheduler.schedule(
                         Duration.ofMillis(TimeChecker.TOLERANCE_MILLIS + TimeChecker.PLAIN_WRITE_TOLERANCE_MILLIS),
                         () -> writeDuringLimitedRestore(beforeMillis * 1000));
@@ -311,10 +306,6 @@ public final class RestoreClient implements NodeObserver {
         }
 
         private void writeValue(byte @Nullable [] value, Runnable onSuccess) {
-            writeValueForVersion(value, _ -> onSuccess.run());
-        }
-
-        private void writeValueForVersion(byte @Nullable [] value, Consumer<Version> onSuccess) {
             this.<WriteResult>sendRequest(
                     (service, call) -> {
                         if (value == null) {
@@ -323,7 +314,7 @@ public final class RestoreClient implements NodeObserver {
                             service.set(key, value, Expiry.NONE, call);
                         }
                     },
-                    result -> onSuccess.accept(result.version()));
+                    _ -> onSuccess.run());
         }
 
         private void checkValue(byte @Nullable [] expected, int remainingCount) {

@@ -9,7 +9,6 @@ public final class WallClockRange {
     private final LongSupplier trueTimeMillis;
     private long minSkewMillis;
     private long maxSkewMillis;
-    private boolean futureTimestamps;
 
     WallClockRange(LongSupplier trueTimeMillis) {
         this.trueTimeMillis = trueTimeMillis;
@@ -28,13 +27,8 @@ public final class WallClockRange {
         return trueTimeMillis.getAsLong() + maxSkewMillis;
     }
 
-    public boolean hasFutureTimestamps() {
-        return futureTimestamps;
-    }
-
     /** Starts the range anew, after errors that have left only timestamps far in the future, and no expiry. */
     public void restartAfterFutureTimestamps() {
-        futureTimestamps = true;
         minSkewMillis = 0;
         maxSkewMillis = 0;
     }
