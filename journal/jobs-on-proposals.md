@@ -4,7 +4,7 @@
 
 A store of a job can arrive at any time after the job has ended, and must then replace no later write ([ended-jobs.md](ended-jobs.md)). Release 0.6.0 had no atomic update, so it emulated one:
 a hidden reservation per key, a durable fence per node, versions a few microseconds apart, reads before and after each store, and two more hidden records for the times of `restore --match`.
-Over twenty files named `bug-*` here are fixes of that emulation, and the README still listed six ways in which it gave a wrong answer. Ten tests of jobs were expected to fail.
+Over twenty files named `bug-*` here are fixes of that emulation, and the README still listed six ways in which it gave a wrong answer. Twelve tests of jobs were expected to fail.
 
 ## Decision
 
@@ -59,9 +59,32 @@ Two cases go beyond the time at which the cluster reached level 5:
 - A `SET` above a future report counted as made at that report's time, so the bound is later by the limit on event times.
 - A new cluster can be restored from an old backup. It knows only that backup's id, so it refuses a `--changed-after` before any backup that it was restored from.
 
+## Measurements
+
+Three nodes with `--memory 384m` and the command shared three cores of a busy machine, with only the C1 compiler. Each run used 100,000 new keys with values of 200 bytes, and read all of them back.
+The releases alternated three times. The times include the start of the command and, in 0.6.0, up to 3 s of waiting. CPU is that of the three nodes.
+
+| Job | 0.6.0, s | Proposals, s | 0.6.0, CPU s | Proposals, CPU s |
+|---|---|---|---|---|
+| `import` of values | 11.6, 11.8, 11.3 | 6.3, 6.9, 6.8 | 18.3, 19.8, 18.1 | 13.2, 15.0, 14.0 |
+| `import` of reports | 10.9, 11.3, 10.6 | 6.2, 6.8, 7.4 | 23.5, 25.9, 22.4 | 12.6, 14.3, 14.5 |
+| `restore --match`, every key changed | 17.2, 17.9, 20.5 | 11.2, 10.9, 11.9 | 27.9, 30.8, 36.2 | 20.0, 18.3, 20.6 |
+| `restore --match`, no key changed | 7.1, 7.6, 7.7 | 9.7, 9.5, 8.8 | 6.2, 6.5, 8.0 | 18.4, 16.9, 16.2 |
+
+An import stores about 15,000 keys/s instead of 9,000. A key that a restore leaves costs about 2.5 times the CPU, since it is now a proposal and was a read.
+
+## Tests and mistakes
+
+The twelve expected failures of jobs now pass, apart from the one on a `SET` from before the upgrade, which became a test of the flag's bound. The reproductions of 0.6.0's bugs in backups, restores and imports all still apply, and pass on real processes.
+Seven mutations were each caught: no revision condition, no request id lookup, no rule for blind writes, the coordinator's request id check, no new revision for a key that is left, ballots in a whole restore, and no filter of hidden records.
+
+- The first version kept the floor of a replaced future report with its hash. Another report of that millisecond could then replace the restored value, in 6 of 200 random schedules.
+- The simulator ended the times of a restore exactly at the version of a `SET`, and required the next `SET` to stay. That one now has its own write time, which a slow clock makes earlier. The check now leaves the documented margin, and needs correct cluster time.
+- Renaming a field of the nodes' JSON summary made the command of 0.6.0 take them for nodes of 0.5.0.
+
 ## Limits
 
 - A key that changes between every read and write fails the job after 500 attempts, unless those changes are blind `SET`s or current reports.
-- A resent write applies twice if eight proposals, or a `DEL` and its purge, came between its attempts. Both attempts are within the job's run.
+- A resent write applies twice if eight or more proposals, or a `DEL` and its purge, came between its attempts. Both attempts are within the job's run.
 - A restore rewrites every matching key, so the next backup does too.
 - A running import of a report now replaces an earlier report that a client restores between its read and its write. 0.6.0 kept the client's if a `DEL` preceded it. Both orders are valid.
