@@ -52,7 +52,7 @@ public enum Check {
     TOMBSTONES_PURGED,
     /** Once replicas converge, no disk keeps an open promise or a placeholder. */
     PROMISES_CLOSED,
-    /** The feature level rises only after every member has been upgraded. */
+    /** The feature level rises once every member has been upgraded, and not before. */
     FEATURE_LEVEL,
     /** Concurrent and repeated runs of {@code init} create exactly one cluster. */
     SINGLE_CLUSTER,

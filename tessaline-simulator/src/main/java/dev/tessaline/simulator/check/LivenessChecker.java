@@ -1,5 +1,6 @@
 package dev.tessaline.simulator.check;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.simulator.node.NodeRegistry;
 import java.time.Duration;
 import java.util.List;
@@ -47,6 +48,21 @@ public final class LivenessChecker {
     /** Waits until every active node is NORMAL and UP everywhere, and exactly the targets of each range vote on it. */
     public void awaitSettled() {
         awaitConditions(SETTLED, SETTLE_TIMEOUT.plus(estimateStreamingDuration()));
+    }
+
+    /** Waits until every member has raised its feature level to that of this release. */
+    public void awaitLatestFeatureLevel() {
+        awaitConditions(
+                List.of(new Condition(Check.FEATURE_LEVEL, LivenessChecker::findMemberBelowLatestLevel)),
+                TOKEN_MAP_TIMEOUT);
+    }
+
+    private static @Nullable String findMemberBelowLatestLevel(NodeRegistry nodes) {
+        return nodes.getRunningMembers().stream()
+                .filter(node -> !node.getHost().getProcess().getLocalProcess().isActive(FeatureLevel.LATEST))
+                .map(node -> "%s is below %s".formatted(node, FeatureLevel.LATEST))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Waits until each record is on its three replicas and nowhere else. */

@@ -241,6 +241,7 @@ public final class SimulatedCluster {
     }
 
     private void verifyMixedKey(MixedKeyClient keyClient, List<SimulatedNode> members) {
+        liveness.awaitLatestFeatureLevel();
         SimulatedNode coordinator = members.get(Math.floorMod(keyClient.getKey().getToken(), members.size()));
         Call call = keyClient
                 .openPipeline(coordinator)
