@@ -312,8 +312,13 @@ class ConditionalWritesIT {
     void metricsCountAConditionalCommandAsAWrite() throws Exception {
         assertThat(observer.decrBy("stock", 2)).isEqualTo(-2);
 
-        Polling.waitUntil("the node has counted the command", Duration.ofSeconds(30), () ->
-                NodeHttp.fetchSeries(cluster.getNode(0).getAddress(), "client_request_seconds_count{command=\"decrby\",kind=\"write\"}") == 1);
+        Polling.waitUntil(
+                "the node has counted the command",
+                Duration.ofSeconds(30),
+                () -> NodeHttp.fetchSeries(
+                                cluster.getNode(0).getAddress(),
+                                "client_request_seconds_count{command=\"decrby\",kind=\"write\"}")
+                        == 1);
     }
 
     private <T> List<T> runOnAllConnections(ClientTask<T> task) throws Exception {
