@@ -1,6 +1,7 @@
 package dev.tessaline.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.core.ring.RangeSet;
@@ -8,12 +9,16 @@ import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.store.ChangeCursor;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.server.storage.directory.DataDirectory;
+import dev.tessaline.server.storage.directory.DiskLease;
 import dev.tessaline.server.storage.directory.DiskProof;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +71,29 @@ class DiskLeaseTest {
 
             store.waitUntilWritable(true);
             assertThat(store.read(RECORD.key())).isEqualTo(RECORD.value());
+        }
+    }
+
+    /** Each data loop notices a step of the time by itself, so an expiry can follow a renewal before the waiting read has woken. */
+    @Test
+    void expiriesInQuickSuccessionFailNoRead() throws Exception {
+        try (DataDirectory files = DataDirectory.open(directory);
+                DiskProof proof = DiskProof.createUnsaved();
+                var lease = new DiskLease(files, proof, DiskLease.SYSTEM_CLOCK);
+                var executor = Executors.newSingleThreadExecutor()) {
+            lease.startRenewals();
+            for (int attempt = 0; attempt < 50; attempt++) {
+                lease.expire();
+                Future<?> secondExpiry = executor.submit(() -> {
+                    while (!lease.isValid()) {
+                        Thread.onSpinWait();
+                    }
+                    lease.expire();
+                });
+
+                assertThatCode(lease::awaitValid).doesNotThrowAnyException();
+                secondExpiry.get();
+            }
         }
     }
 

@@ -144,25 +144,35 @@ public final class DiskLease implements Closeable {
         }
     }
 
+    /** An expiry can follow a renewal at once, so this waits for further probes too. */
     private synchronized boolean awaitRenewal() {
-        if (lapseNanos == null && !isValid()) {
-            lapseNanos = System.nanoTime();
-            lapseLogged = false;
-            LockSupport.unpark(prober);
-        }
+        long startNanos = System.nanoTime();
         try {
-            while (lapseNanos != null && System.nanoTime() - lapseNanos < RENEWAL_WAIT_NANOS) {
-                TimeUnit.NANOSECONDS.timedWait(this, lapseNanos + RENEWAL_WAIT_NANOS - System.nanoTime());
+            while (!isValid()) {
+                if (lapseNanos == null) {
+                    lapseNanos = System.nanoTime();
+                    lapseLogged = false;
+                    LockSupport.unpark(prober);
+                }
+                long waitedNanos = Math.max(System.nanoTime() - lapseNanos, System.nanoTime() - startNanos);
+                if (waitedNanos >= RENEWAL_WAIT_NANOS) {
+                    logLapse();
+                    return false;
+                }
+                TimeUnit.NANOSECONDS.timedWait(this, RENEWAL_WAIT_NANOS - waitedNanos);
             }
+            return true;
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+            return false;
         }
-        boolean valid = isValid();
-        if (!valid && !lapseLogged) {
+    }
+
+    private void logLapse() {
+        if (!lapseLogged) {
             lapseLogged = true;
             LOGGER.error("Storage refuses reads: {}", createLapseError().getMessage());
         }
-        return valid;
     }
 
     private void probeUntilClosed() {
