@@ -1,16 +1,24 @@
 package dev.tessaline.bench.audit;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.tessaline.checker.conditional.KeyCommand;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A read or write of one key. A delete is a write of {@link #ABSENT}.
  *
- * @param digest the hash of the value, {@link #ABSENT} or {@link #PRESENT}
+ * @param digest the hash of the value's {@linkplain ValueNames origin}, {@link #ABSENT} or {@link #PRESENT}
  * @param expiresAtMillis the expiry of a written value, or {@link #NO_TIME}
  * @param eventTimeMillis the event time of a report, or {@link #NO_TIME}
+ * @param update the command, unless it is a DEL, or a plain write that {@code digest} describes
  */
-record Access(String key, Type type, long digest, long expiresAtMillis, long eventTimeMillis) {
+record Access(
+        String key,
+        Type type,
+        long digest,
+        long expiresAtMillis,
+        long eventTimeMillis,
+        @Nullable KeyCommand update) {
     static final long ABSENT = 0;
 
     /** The result of a read that shows only that the key has a value, as SCAN does. */
@@ -22,7 +30,13 @@ record Access(String key, Type type, long digest, long expiresAtMillis, long eve
         READ,
         WRITE,
         /** SETNEWER. */
-        REPORT
+        REPORT,
+        /** INCRBY, APPEND or RESETEVENTTIME, which keep the origin of the value. */
+        UPDATE
+    }
+
+    Access(String key, Type type, long digest, long expiresAtMillis, long eventTimeMillis) {
+        this(key, type, digest, expiresAtMillis, eventTimeMillis, null);
     }
 
     static Access createRead(String key, long digest) {
@@ -43,6 +57,6 @@ record Access(String key, Type type, long digest, long expiresAtMillis, long eve
 
     /** Returns whether this write can be the reason that a later read finds no value. */
     boolean canRemoveValue() {
-        return type != Type.READ && (digest == ABSENT || hasExpiry());
+        return (type == Type.WRITE || type == Type.REPORT) && (digest == ABSENT || hasExpiry());
     }
 }

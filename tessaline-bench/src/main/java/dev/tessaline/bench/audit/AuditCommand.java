@@ -95,6 +95,9 @@ public final class AuditCommand implements Callable<Integer> {
             return PrivateNetwork.runInside(Objects.requireNonNull(commandSpec));
         }
         Recording recording = new Recording();
+        if (launcher.equals(Commands.getLauncher())) {
+            recording.enableConditionalWrites();
+        }
         try {
             if (scenario == null) {
                 recordRunningCluster(recording);
@@ -110,7 +113,7 @@ public final class AuditCommand implements Callable<Integer> {
         if (launcher.equals(Commands.getLauncher())) {
             Verdict.checkRefusalCodes(recording);
         }
-        int violationCount = recording.getViolationCount();
+        int violationCount = recording.getViolations().size();
         if (violationCount == 0) {
             ClusterOptions.deleteDataDirectories(createClusterSettings());
         }
@@ -147,8 +150,13 @@ public final class AuditCommand implements Callable<Integer> {
             try {
                 audit.restoreCluster();
                 recording.logEvent("bytes in the tables before the faults: " + audit.sumMetric("storage_data_bytes"));
+                audit.expectServedWithoutFault();
                 chosen.injectFaults(audit);
                 audit.restoreCluster();
+                if (chosen == AuditScenario.UPGRADE) {
+                    recording.enableConditionalWrites();
+                }
+                audit.expectServedWithoutFault();
                 recording.logEvent("bytes that have left the storage logs: " + audit.sumMetric("storage_data_bytes"));
                 // Without the third rack, the final reads depend on the two that the scenarios damage most.
                 audit.killNodes(audit.getRack(2));

@@ -36,7 +36,7 @@ enum AuditScenario {
             case LOG_GROWTH -> new LogGrowthScenario(audit).injectFaults();
             case RESTARTS -> ProcessScenarios.runRestarts(audit);
             case OVERLOAD -> ProcessScenarios.runOverload(audit);
-            case CLOCK_JUMPS -> ProcessScenarios.runClockJumps(audit);
+            case CLOCK_JUMPS -> new ClockJumpScenario(audit).injectFaults();
             case WRONG_CLOCKS -> new WrongClockScenario(audit).injectFaults();
             case DAMAGE -> DiskScenarios.runDamage(audit);
             case ROLLBACKS -> DiskScenarios.runRollbacks(audit);
@@ -82,7 +82,7 @@ enum AuditScenario {
         return switch (this) {
             case WRONG_CLOCKS -> TimedKeys.TOLERANCE;
             case PURGES -> DiskScenarios.MAX_CLOCK_OFFSET;
-            case CLOCK_JUMPS -> ProcessScenarios.MAX_CLOCK_JUMP;
+            case CLOCK_JUMPS -> ClockJumpScenario.MAX_CLOCK_OFFSET;
             default -> Duration.ZERO;
         };
     }

@@ -200,6 +200,10 @@ final class AuditedCluster {
         upgrading = true;
     }
 
+    void expectServedWithoutFault() throws IOException, InterruptedException {
+        expectServed("no fault is active", cluster.getNodes(), () -> sleepSeconds(10));
+    }
+
     /** Expects an error reply within the request timeout for every call to {@code nodes} during the next seconds. */
     void expectRefused(String situation, List<NodeProcess> nodes) throws IOException, InterruptedException {
         List<Call> calls;
@@ -227,7 +231,7 @@ final class AuditedCluster {
                 <= Math.min(MAX_REPLY_MICROS, MAX_USUAL_REPLY_MICROS + stalledMicros);
     }
 
-    /** Returns the calls that it has checked. */
+    /** Returns the calls that it has checked. It accepts any {@linkplain ReportRaces lost race}. */
     List<Call> expectCalls(String expectation, List<NodeProcess> nodes, Action action, Predicate<Call> isExpected)
             throws IOException, InterruptedException {
         Set<String> nodeAddresses =
@@ -237,16 +241,31 @@ final class AuditedCluster {
         List<Call> calls = recording.getCalls().stream()
                 .filter(call -> call.startMicros() >= startMicros && nodeAddresses.contains(call.node()))
                 .toList();
-        List<Call> unexpected = calls.stream().filter(isExpected.negate()).toList();
+        List<Call> failing = calls.stream().filter(isExpected.negate()).toList();
+        if (failing.stream().anyMatch(Call::isUncertain)) {
+            // A report is recorded only when its reply arrives.
+            sleepSeconds(2);
+        }
+        ReportRaces races = new ReportRaces(recording.getCalls());
+        List<Call> unexpected =
+                failing.stream().filter(call -> !races.isLostRace(call)).toList();
         long maxMicros = calls.stream()
                 .mapToLong(call -> call.endMicros() - call.startMicros())
                 .max()
                 .orElse(0);
-        String summary = "%s: %d of %d calls, slowest %d ms"
-                .formatted(expectation, calls.size() - unexpected.size(), calls.size(), maxMicros / 1000);
+        String summary = "%s: %d of %d calls, %d lost to a report, slowest %d ms"
+                .formatted(
+                        expectation,
+                        calls.size() - failing.size(),
+                        calls.size(),
+                        failing.size() - unexpected.size(),
+                        maxMicros / 1000);
         if (calls.isEmpty() || !unexpected.isEmpty()) {
-            recording.addViolation(
-                    summary + ", but not " + unexpected.stream().limit(2).toList());
+            recording.addViolation("%s, but not %s, such as %s"
+                    .formatted(
+                            summary,
+                            Verdict.countResults(unexpected),
+                            unexpected.stream().limit(2).toList()));
         } else {
             recording.logEvent(summary);
         }

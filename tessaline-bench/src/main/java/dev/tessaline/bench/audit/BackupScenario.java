@@ -82,7 +82,8 @@ final class BackupScenario {
                         audit.recording.createId(),
                         backupStartMicros,
                         call.endMicros(),
-                        call.result()));
+                        call.result(),
+                        call.reply()));
             }
         }
     }

@@ -41,13 +41,6 @@ final class BlockingConnection implements Closeable {
         }
     }
 
-    private static String getErrorCode(String line) {
-        if (line.startsWith("ERR reply must be at most")) {
-            return Call.REPLY_TOO_LARGE;
-        }
-        return line.endsWith("finish the upgrade first") ? Call.NEEDS_UPGRADE : line.split(" ", 2)[0].intern();
-    }
-
     /** Sends the buffered commands, and returns a byte array, a string, a list, an {@link ErrorReply} or null. */
     @Nullable
     Object readReply() throws IOException {
@@ -56,7 +49,7 @@ final class BlockingConnection implements Closeable {
         String line = readLine();
         return switch (type) {
             case '+', ':' -> line;
-            case '-' -> new ErrorReply(getErrorCode(line));
+            case '-' -> parseError(line);
             case '$' -> line.equals("-1") ? null : readBulkString(Integer.parseInt(line));
             case '*' -> readArray(Integer.parseInt(line));
             default -> throw new IllegalStateException("expected a RESP2 reply, got " + type + line);
@@ -66,6 +59,21 @@ final class BlockingConnection implements Closeable {
     @Override
     public void close() throws IOException {
         socket.close();
+    }
+
+    private static ErrorReply parseError(String line) {
+        if (line.startsWith("ERR reply must be at most")) {
+            return new ErrorReply(Call.REPLY_TOO_LARGE);
+        }
+        if (line.startsWith("ERR the key ignores reports up to")) {
+            return new ErrorReply(Call.WRONG_FLOOR);
+        }
+        if (line.endsWith("finish the upgrade first")) {
+            return new ErrorReply(Call.NEEDS_UPGRADE);
+        }
+        return line.equals("ERR value is not an integer or out of range")
+                ? ReplyDecoder.NOT_AN_INTEGER
+                : new ErrorReply(line.split(" ", 2)[0].intern());
     }
 
     private void writeArgument(Object argument) throws IOException {

@@ -2,9 +2,11 @@ package dev.tessaline.bench.audit;
 
 import static dev.tessaline.bench.audit.CommandMix.chooseBelow;
 
+import dev.tessaline.checker.conditional.KeyCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -53,6 +55,10 @@ final class BulkKeys {
                 switch (chooseBelow(16)) {
                     case 0 -> DataCommand.createDelete(List.of(chooseKey()));
                     case 1, 2 -> DataCommand.createSet(Map.of(chooseKey(), createValue()));
+                    case 3 ->
+                        recording.hasConditionalWrites()
+                                ? createSwap(chooseKey())
+                                : DataCommand.createGet(List.of(chooseKey()));
                     default ->
                         DataCommand.createGet(Stream.generate(this::chooseKey)
                                 .distinct()
@@ -82,6 +88,13 @@ final class BulkKeys {
     /** Returns how many times {@link #createOverwritePipeline} has passed over all keys. */
     double getRoundCount() {
         return (double) overwriteCount.get() / keyCount;
+    }
+
+    /** Returns a proposal that must read the old value, also from a side row. */
+    private static DataCommand createSwap(String key) {
+        byte[] value = createValue();
+        KeyCommand set = KeyCommand.createSet(Objects.requireNonNull(ValueNames.getName(key, value)));
+        return DataCommand.createConditionalSet(key, value, set.withXx().withGet(), Access.NO_TIME);
     }
 
     private String chooseKey() {

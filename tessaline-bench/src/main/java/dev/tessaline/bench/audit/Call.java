@@ -1,6 +1,8 @@
 package dev.tessaline.bench.audit;
 
+import dev.tessaline.checker.conditional.KeyReply;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one command asked of one key, and its result.
@@ -10,9 +12,17 @@ import java.util.Set;
  * @param startMicros Unix time before the command was created
  * @param endMicros Unix time after its reply or the loss of the connection
  * @param result {@link #OK}, {@link #DISCONNECTED} or the code of an error reply
+ * @param reply what a successful call returned, unless that tells no more than {@code access}
  */
 record Call(
-        Access access, String command, String node, long pipelineId, long startMicros, long endMicros, String result) {
+        Access access,
+        String command,
+        String node,
+        long pipelineId,
+        long startMicros,
+        long endMicros,
+        String result,
+        @Nullable KeyReply reply) {
     static final String OK = "OK";
     static final String DISCONNECTED = "DISCONNECTED";
     /** The ERR for an MGET of large values that exceeds a small node's client buffers. */
@@ -21,10 +31,17 @@ record Call(
     /** The ERR for a command that needs a feature level which the cluster has not reached. */
     static final String NEEDS_UPGRADE = "NEEDS_UPGRADE";
 
+    /** The ERR of a report below a floor that wrong clocks have put ahead. */
+    static final String WRONG_FLOOR = "WRONG_FLOOR";
+
     private static final Set<String> REFUSALS = Set.of("NOQUORUM", "OVERLOADED", "NOTREADY");
 
     /** Refusals of release 0.3.0, after which stock clients resend a command and so reorder writes. */
     private static final Set<String> RESENT_REFUSALS = Set.of("TRYAGAIN", "CLUSTERDOWN");
+
+    Call(Access access, String command, String node, long pipelineId, long startMicros, long endMicros, String result) {
+        this(access, command, node, pipelineId, startMicros, endMicros, result, null);
+    }
 
     boolean isSuccessful() {
         return result.equals(OK);
@@ -51,6 +68,14 @@ record Call(
 
     boolean isRead() {
         return access.type() == Access.Type.READ;
+    }
+
+    boolean isDelete() {
+        return command.equals("DEL");
+    }
+
+    Call withReply(KeyReply newReply) {
+        return new Call(access, command, node, pipelineId, startMicros, endMicros, result, newReply);
     }
 
     Call withAccess(Access newAccess) {

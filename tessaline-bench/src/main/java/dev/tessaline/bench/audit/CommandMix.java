@@ -139,7 +139,8 @@ final class CommandMix {
                 : createPlainCommand(List.of(key));
     }
 
-    private long createFutureEventTime() {
+    /** Returns a unique event time that is later than every write. */
+    long createFutureEventTime() {
         long futureMillis = recording.getTimeMicros() / 1000 + reportLead.toMillis();
         return lastEventTimeMillis.updateAndGet(lastMillis -> Math.max(lastMillis + 1, futureMillis));
     }

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** Ways to alter the valid calls of a key, which end with the read-back, so that they are certain to be invalid. */
+/** Ways to alter a valid {@link OriginHistory}, which ends with the read-back, so that {@link OrderSearch} must reject it. */
 enum HistoryMutation {
     /** The last read finds nothing, although nothing could have removed the value. */
     LOST_WRITE,
@@ -78,7 +78,7 @@ enum HistoryMutation {
                 calls, read, read.withAccess(Access.createRead(read.access().key(), digest)));
     }
 
-    private static List<Call> replaceCall(List<Call> calls, Call original, Call replacement) {
+    static List<Call> replaceCall(List<Call> calls, Call original, Call replacement) {
         List<Call> mutated = new ArrayList<>(calls);
         mutated.set(calls.indexOf(original), replacement);
         return mutated;

@@ -13,14 +13,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether the calls on one key have a sequential order that respects real time, pipeline order and the rules in
- * docs/commands.md. The key starts without a value. Confined to one thread.
+ * docs/commands.md. The calls are an {@link OriginHistory}. The key starts without a value. Confined to one thread.
  *
  * <p>The search sweeps over time and keeps every reachable {@link State}. When a call ends, each state is extended by
  * open calls until it includes that call; a violation is a call that leaves no state.
  *
  * <p>Refused writes are omitted, so a read of their value is a violation. Values are unique, so an uncertain write either
  * was read, and took effect before that read ended, or can be omitted. Only uncertain removals stay available without
- * limit, each to explain one disappearance of the value.
+ * limit, each to explain one disappearance of the value. An uncertain report that a write replaced before any read
+ * can still make the key ignore earlier reports.
  */
 final class OrderSearch {
     /** A call that must take effect. */
@@ -47,6 +48,7 @@ final class OrderSearch {
     private final long maxSkewMillis;
     private final List<Event> events = new ArrayList<>();
     private final List<Call> uncertainRemovals = new ArrayList<>();
+    private final List<Call> unreadReports = new ArrayList<>();
     private final List<Step> openSteps = new ArrayList<>();
     private final BitSet usedSlots = new BitSet();
 
@@ -71,6 +73,7 @@ final class OrderSearch {
                 .filter(call ->
                         call.isRead() && call.isSuccessful() && call.access().digest() != Access.ABSENT)
                 .forEach(call -> firstReadEnds.merge(call.access().digest(), call.endMicros(), Math::min));
+        boolean hasPlainWrites = calls.stream().anyMatch(call -> call.access().type() == Access.Type.WRITE);
         Map<Long, Step> lastStepByPipeline = new HashMap<>();
         for (Call call : calls) {
             Step predecessor = lastStepByPipeline.get(call.pipelineId());
@@ -82,6 +85,8 @@ final class OrderSearch {
                     addStep(call.withResult(call.result(), Math.max(readEnd, call.startMicros())), predecessor);
                 } else if (call.access().canRemoveValue()) {
                     uncertainRemovals.add(call);
+                } else if (call.access().type() == Access.Type.REPORT && hasPlainWrites) {
+                    unreadReports.add(call);
                 }
             }
         }
@@ -135,6 +140,9 @@ final class OrderSearch {
             for (Step step : findNextSteps(state)) {
                 State next = new State(applyAccess(state.register(), step.call.access()), flipSlot(state, step));
                 queue.add(Map.entry(next, removalCount + (needsRemoval(state.register(), step.call) ? 1 : 0)));
+                if (mayYieldToUnreadReport(step.call)) {
+                    queue.add(Map.entry(new State(state.register(), flipSlot(state, step)), removalCount));
+                }
             }
         }
         return result;
@@ -165,6 +173,14 @@ final class OrderSearch {
                 && (digest == Access.PRESENT ? register.digest() != Access.ABSENT : register.digest() == digest);
     }
 
+    private boolean mayYieldToUnreadReport(Call call) {
+        return call.access().type() == Access.Type.REPORT
+                && unreadReports.stream()
+                        .anyMatch(report -> report.startMicros() <= call.endMicros()
+                                && report.access().eventTimeMillis()
+                                        > call.access().eventTimeMillis());
+    }
+
     private boolean needsRemoval(Register register, Call call) {
         boolean expiredOnSomeClock = register.expiresAtMillis() != Access.NO_TIME
                 && register.expiresAtMillis() <= call.endMicros() / 1000 + maxSkewMillis;
@@ -179,6 +195,7 @@ final class OrderSearch {
             case WRITE -> true;
             case REPORT -> access.eventTimeMillis() > register.eventTimeMillis();
             case READ -> access.digest() == Access.ABSENT;
+            case UPDATE -> false;
         };
         long eventTimeMillis = Math.max(register.eventTimeMillis(), access.eventTimeMillis());
         return replacesValue ? new Register(access.digest(), access.expiresAtMillis(), eventTimeMillis) : register;

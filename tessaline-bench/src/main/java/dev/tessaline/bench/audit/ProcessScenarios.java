@@ -10,10 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** Scenarios that kill, restart, pause and overload processes, and set their clocks. */
+/** Scenarios that kill, restart, pause and overload processes. */
 final class ProcessScenarios {
-    static final Duration MAX_CLOCK_JUMP = Duration.ofHours(5);
-
     private ProcessScenarios() {}
 
     /** Large values make the log wrap every few seconds, so that kills interrupt checkpoints. */
@@ -62,26 +60,6 @@ final class ProcessScenarios {
         if (audit.sumMetric("down_verdicts_total") == verdictCount) {
             audit.recording.addViolation("a pause of 25 s caused no DOWN verdict");
         }
-    }
-
-    /** All clocks race ahead, so that tombstones are purged while their keys are busy, and then fall back in turn. */
-    static void runClockJumps(AuditedCluster audit) throws IOException, InterruptedException {
-        int stepCount = 30;
-        for (int step = 1; step <= stepCount; step++) {
-            for (NodeProcess node : audit.cluster.getNodes()) {
-                audit.setClockOffset(node, MAX_CLOCK_JUMP.multipliedBy(step).dividedBy(stepCount));
-            }
-            sleepSeconds(2);
-        }
-        audit.recording.logEvent("tombstones purged: " + audit.sumMetric("purged_tombstones_total"));
-        audit.expectServed("clocks fall back", audit.cluster.getNodes(), () -> {
-            for (NodeProcess node : audit.cluster.getNodes()) {
-                audit.setClockOffset(node, MAX_CLOCK_JUMP.negated());
-                sleepSeconds(3);
-            }
-        });
-        audit.killNodes(audit.cluster.getNodes());
-        audit.cluster.getNode(0).deleteData();
     }
 
     static void runOverload(AuditedCluster audit) throws IOException, InterruptedException {

@@ -13,6 +13,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.zip.GZIPOutputStream;
 
 /** The calls of one audit, and the violations that were evident without a search. Thread-safe. */
@@ -22,6 +23,26 @@ final class Recording {
     private final AtomicLong lastId = new AtomicLong();
     private final List<Call> calls = new ArrayList<>();
     private final List<String> violations = new ArrayList<>();
+    private volatile boolean conditionalWrites;
+    private volatile Predicate<Call> permittedFloorErrors = _ -> false;
+
+    /** Declares that every node has feature level 5, below which proposals get ERR and the count of DEL is inexact. */
+    void enableConditionalWrites() {
+        conditionalWrites = true;
+    }
+
+    boolean hasConditionalWrites() {
+        return conditionalWrites;
+    }
+
+    /** Any other {@link Call#WRONG_FLOOR} is a violation. */
+    void permitFloorErrors(Predicate<Call> isPermitted) {
+        permittedFloorErrors = isPermitted;
+    }
+
+    boolean isPermittedFloorError(Call call) {
+        return permittedFloorErrors.test(call);
+    }
 
     /** Returns Unix time from a monotonic clock. */
     long getTimeMicros() {
@@ -49,8 +70,8 @@ final class Recording {
         return List.copyOf(calls);
     }
 
-    synchronized int getViolationCount() {
-        return violations.size();
+    synchronized List<String> getViolations() {
+        return List.copyOf(violations);
     }
 
     /** Writes the calls as gzipped JSON Lines. */

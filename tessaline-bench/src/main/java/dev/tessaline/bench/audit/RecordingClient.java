@@ -1,5 +1,6 @@
 package dev.tessaline.bench.audit;
 
+import dev.tessaline.checker.conditional.KeyReply;
 import dev.tessaline.core.ring.NodeAddress;
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,6 +15,7 @@ final class RecordingClient implements Closeable {
     private final BlockingConnection connection;
     private long pipelineId;
     private long startMicros;
+    private boolean hasExactReplies;
 
     RecordingClient(Recording recording, NodeAddress address) throws IOException {
         this.recording = recording;
@@ -25,6 +27,7 @@ final class RecordingClient implements Closeable {
     boolean runPipeline(Supplier<List<DataCommand>> source) throws IOException {
         pipelineId = recording.createId();
         startMicros = recording.getTimeMicros();
+        hasExactReplies = recording.hasConditionalWrites();
         List<DataCommand> commands = source.get();
         int answeredCount = 0;
         boolean successful = true;
@@ -34,7 +37,7 @@ final class RecordingClient implements Closeable {
             }
             for (DataCommand command : commands) {
                 Object reply = connection.readReply();
-                String result = reply instanceof BlockingConnection.ErrorReply error ? error.code() : Call.OK;
+                String result = ReplyDecoder.decodeResult(command, reply);
                 recordCommand(command, result, reply);
                 successful &= result.equals(Call.OK);
                 answeredCount++;
@@ -54,11 +57,17 @@ final class RecordingClient implements Closeable {
         long endMicros = recording.getTimeMicros();
         for (int index = 0; index < command.accesses().size(); index++) {
             Access access = command.accesses().get(index);
+            KeyReply keyReply = null;
             if (access.type() == Access.Type.READ && result.equals(Call.OK)) {
                 Object value = reply instanceof List<?> values ? values.get(index) : reply;
-                access = Access.createRead(access.key(), Access.computeDigest((byte[]) value));
+                String name = ValueNames.getName(access.key(), (byte[]) value);
+                access = Access.createRead(access.key(), ValueNames.getOriginDigest(name));
+                keyReply = ValueNames.isTextKey(access.key()) ? new KeyReply.Value(name) : null;
+            } else if (result.equals(Call.OK) && hasExactReplies) {
+                keyReply = ReplyDecoder.decodeWriteReply(command, access, reply);
             }
-            recording.addCall(new Call(access, command.name(), node, pipelineId, startMicros, endMicros, result));
+            recording.addCall(
+                    new Call(access, command.name(), node, pipelineId, startMicros, endMicros, result, keyReply));
         }
     }
 }

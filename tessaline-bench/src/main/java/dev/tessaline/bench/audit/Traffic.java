@@ -50,7 +50,10 @@ final class Traffic {
         RacedKeys.raceAndDeleteKeys(this);
         BulkKeys bulkKeys = new BulkKeys(recording, bulkKeyCount);
         runBatches(bulkKeys.getKeys(), bulkKeys::createFirstWrite);
+        ConditionalMix conditionalMix = new ConditionalMix(recording, mix);
+        runBatches(ConditionalMix.QUIET_KEYS, conditionalMix::createPlainSet);
         evictLoggedRecords();
+        startConditionalClients(conditionalMix);
         startClients(1, Duration.ofMillis(500), mix::createBatchPipeline);
         startClients(6, Duration.ofMillis(25), bulkKeys::createPipeline);
         startClients(2, Duration.ofMillis(25), () -> RetiredKeys.createPipeline(recording));
@@ -62,6 +65,12 @@ final class Traffic {
                 Thread.sleep(Duration.ofSeconds(3));
             }
         });
+    }
+
+    /** The clients send nothing until the cluster {@linkplain Recording#hasConditionalWrites has conditional writes}. */
+    void startConditionalClients(ConditionalMix mix) {
+        startClients(
+                16, Duration.ofMillis(25), () -> recording.hasConditionalWrites() ? mix.createPipeline() : List.of());
     }
 
     void startClients(int clientCount, Duration delay, Supplier<List<DataCommand>> source) {

@@ -4,7 +4,8 @@
  *
  * <p>{@code Traffic} sends commands through {@code RecordingClient}s, which append one {@code Call} per key to a {@code
  * Recording}. {@code AuditScenario} injects faults meanwhile. {@code Verdict} then searches each key's calls for a legal
- * order, and repeats the search on doctored copies to show that it can fail.
+ * order, with {@code OrderSearch} for the times of reports and expiries, and with {@code ReplyCheck} for the replies of
+ * conditional commands. It repeats both on mutated copies to show that they can fail.
  */
 @NullMarked
 package dev.tessaline.bench.audit;
