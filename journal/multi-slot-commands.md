@@ -52,12 +52,25 @@ The CPUs waited 0.7-1.4 s in all for the host's, except in the first pair, with 
 No request was refused. The first run of 0.6.0 stormed before the kill already, and its read-back, which is not counted, never ended. Earlier runs of it had failed 2.4-3.4 million.
 A rolling restart of three nodes at 15,000 requests/s failed none of 1,491,063.
 
+Five joins with two leaves ran at 5,000 requests/s with twelve nodes on only four vCPUs, where requests wait for up to 2.7 s and some get `NOQUORUM` in either version.
+
+| Version | `MOVED` | `NOTREADY` | `NOQUORUM` |
+|---|---|---|---|
+| 0.6.0, one run | 151 | 0 | 11 |
+| The first form of this design, which the table above measured; one run | 0 | 12 | 0 |
+| The final form, three runs | 0; 0; 0 | 0; 0; 0 | 5; 0; 92 |
+
+The 12 refusals were commands on one key, at a slow joiner that gave up its share twice and took slots again 2 s later. They were probably reads of a hot key behind a redirected read, which were refused too at first.
+Now such a read is served, and a node that is merely slow waits for the periodic reload like any other. The later runs did not reach that state, so only unit tests show these two changes.
+
 ## Costs and limits
 
 - A client without a periodic reload uses a new node 8 s later, and only if it reads single slots. If all its commands have several slots, it stays on a node that is cut off.
-- Such a client, and any client of a node that has given up its share, can get refusals for a second.
+- Such a client can get refusals for a second. So can any client whose redirected slot returns, or whose target fails, within that second.
+- With a periodic reload, such a client leaves a slow node after up to 5 s instead of about 1 s, unless a command fails.
 - A graceful stop takes up to 7.5 s instead of 4.5 s with these clients.
 - A command on several slots can overtake a redirected read, unless it is a pipelined write. Refusing two reads would fail every `MGET` of a hot key, for an order that cluster mode lacks anyway.
+- A read of one slot can overtake a redirected read if the slot has returned or the target has failed. An identical read already could, since it looks like one that came back.
 - The checksums and the evidence counting remain. A second port for cluster clients would remove them.
 
 **Tests.** `RedirectorTest` checks the invariants with seeded commands and maps, without sockets. `RedirectTest` has the cases of L31 and L52.

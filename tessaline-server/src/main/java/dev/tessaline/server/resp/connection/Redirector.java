@@ -169,7 +169,7 @@ public final class Redirector {
         }
         handover.recordCommand();
         if (recentTarget != null && (history.isLocal(slot) || getHints().isGone(recentTarget))) {
-            return findRefusal(pipeline, command, true);
+            return findRefusal(pipeline, command, !effect.isRead());
         }
         int keyHash = (int) firstKeyToken & KEY_HASH_MASK;
         boolean dependent = dependsOnRedirectedCommand(slot, keyHash, effect);
@@ -290,9 +290,8 @@ public final class Redirector {
             long nowNanos) {
         // A command that an unfit node serves is likely to fail too.
         boolean unfit = getHints().isUnfit();
-        if (!unfit
-                && (isAwaitingReload(observer, history, slot, nowNanos)
-                        || (observer.mayBeInBatchOfOneSlot() && !policy.canRedirectBatchOfOneSlot()))) {
+        if (isAwaitingReload(observer, history, slot, unfit, nowNanos)
+                || (!unfit && observer.mayBeInBatchOfOneSlot() && !policy.canRedirectBatchOfOneSlot())) {
             return false;
         }
         boolean reliesOnOrder = observer.reliesOnOrder(nowNanos);
@@ -306,12 +305,14 @@ public final class Redirector {
     }
 
     /** Returns whether a redirect could fail a call of this client, which may yet reload its map by itself. */
-    private boolean isAwaitingReload(PipelineObserver observer, HintHistory history, int slot, long nowNanos) {
+    private boolean isAwaitingReload(
+            PipelineObserver observer, HintHistory history, int slot, boolean unfit, long nowNanos) {
         // A pipeline with one command for this node looks like a plain call.
         if (!policy.canRedirectPipeline()) {
-            return policy.isAwaitingReload(history, slot, nowNanos);
+            return !unfit && policy.isAwaitingReload(history, slot, nowNanos);
         }
-        if (!observer.sendsMultiSlotCommands(nowNanos)) {
+        // A node that is merely slow is unfit too, and serves the commands that a redirect would make it refuse.
+        if (!observer.sendsMultiSlotCommands(nowNanos) || (unfit && policy.hadFailure())) {
             return false;
         }
         // A client that does not pipeline may send no second command before this node stops.

@@ -80,6 +80,10 @@ public final class RedirectPolicy {
         hadFailure = true;
     }
 
+    public boolean hadFailure() {
+        return hadFailure;
+    }
+
     /** Records the library that {@code CLIENT SETINFO} names. */
     public void setLibraryName(String name) {
         jedis = name.startsWith("jedis");

@@ -212,6 +212,31 @@ class RedirectorTest {
     }
 
     @Test
+    void unfitNodeRedirectsAClientWithMultiSlotCommandsOnlyAfterAFailure() {
+        runCommand(false, initialKeys.get(0), initialKeys.get(1));
+        setShare(0, 0);
+        node.runTimers();
+        assertThat(runCommand(true, initialKeys.getFirst()).error).isNull();
+
+        policy.recordFailure();
+
+        assertThat(runCommand(true, initialKeys.getFirst()).error).startsWith("MOVED ");
+    }
+
+    @Test
+    void servesOnlyReadsAfterARedirectedReadOfASlotThatHasReturned() {
+        String key = initialKeys.getFirst();
+        setShare(0, 0);
+        node.runTimers();
+        assertThat(runCommand(false, key).error).startsWith("MOVED ");
+
+        setShare(0, SlotReport.FULL_SHARE);
+
+        assertThat(runCommand(false, key).error).isNull();
+        assertThat(runCommand(true, key).error).startsWith("NOTREADY ");
+    }
+
+    @Test
     void redirectsOfOneSlotDoNotProlongTheRefusalsOfAnother() {
         List<String> movedKeys = joinNode();
         String first = movedKeys.get(0);
@@ -282,19 +307,24 @@ class RedirectorTest {
         assertThat(node.getMappedNode(slot))
                 .as("the mapped node of %s", command)
                 .isNotEqualTo(node.address);
-        assertThat(command.getTarget())
-                .as("the target of %s", command)
-                .isIn(node.view.getMembers().stream()
-                        .filter(member -> node.view.getMissedPollCount(member.id()) < 3)
-                        .map(member -> member.address())
-                        .filter(address -> !address.equals(node.address) && !node.disconnectedPeers.contains(address))
-                        .toList());
+        assertThat(command.getTarget()).as("the target of %s", command).isIn(listLivePeers());
     }
 
-    /** A command must not run before a redirected one of its key. Only a multi-slot command may overtake a read. */
-    private static void checkOrder(TestCommand redirected, TestCommand later) {
-        if (Collections.disjoint(redirected.keys, later.keys)
-                || (!redirected.write && later.listSlots().size() > 1)) {
+    private List<NodeAddress> listLivePeers() {
+        return node.view.getMembers().stream()
+                .filter(member -> node.view.getMissedPollCount(member.id()) < 3)
+                .map(member -> member.address())
+                .filter(address -> !address.equals(node.address) && !node.disconnectedPeers.contains(address))
+                .toList();
+    }
+
+    /** A command must not run before a redirected one of its key, except in some cases in which that is a read. */
+    private void checkOrder(TestCommand redirected, TestCommand later) {
+        boolean canFollow =
+                !node.getMappedNode(redirected.listSlots().getFirst()).equals(node.address)
+                        && listLivePeers().contains(redirected.getTarget());
+        boolean mayOvertakeRead = later.listSlots().size() > 1 || (!later.write && !canFollow);
+        if (Collections.disjoint(redirected.keys, later.keys) || (!redirected.write && mayOvertakeRead)) {
             return;
         }
         assertThat(later.isRefused()
