@@ -457,11 +457,15 @@ class ReplacementTest {
 
     @Test
     void timeoutOfTheSecondCancelBeginsOnceTheRangesAreHandedBack() {
+        // Empty ranges would otherwise all arrive at once, and finish the join before the cancel.
+        NetworkRule slowStreams =
+                cluster.getNetwork().delay(packet -> packet.lane() == Lane.BULK, Duration.ofSeconds(1));
         SimulatedNode spare = startReplacement("a4", "a2");
         cluster.runUntil(
                 "a4 votes on a range",
                 () -> !spare.getNode().getPublishedRanges().getVotingRanges().isEmpty());
         NetworkRule blockedStreams = cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
+        slowStreams.remove();
         cancelMove("a2");
         cluster.runFor(Duration.ofSeconds(70));
         blockedStreams.remove();
