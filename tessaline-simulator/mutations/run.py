@@ -19,7 +19,7 @@ SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 PROJECT_DIRECTORY = SCRIPT_DIRECTORY.parent.parent
 SOURCE_DIRECTORY = PROJECT_DIRECTORY / "tessaline-core/src/main/java/dev/tessaline/core"
 SIMULATOR_JAR = PROJECT_DIRECTORY / "tessaline-simulator/target/tessaline-simulator.jar"
-FAILURE_PATTERN = re.compile(r"^seed (\d+) failed (\w+):", re.MULTILINE)
+FAILURE_PATTERN = re.compile(r"^seed (\d+) failed (\w+):")
 
 
 def parse_arguments(mutations):
@@ -50,16 +50,20 @@ def mutate_source(name, mutation):
 
 
 def find_first_failure(class_path, first_seed, seed_count, run_kind, required_check=None):
-    """Returns the lowest failed seed and the name of its check, which must be any required_check, or None."""
-    max_failures = 100 if required_check else 1
+    """Returns the first seed to fail and the name of its check, which must be any required_check, or None."""
     command = [get_jdk_tool("java"), "-Xmx4g", "-XX:+UseParallelGC", "-cp", class_path,
                "dev.tessaline.simulator.cli.Main", f"--seed={first_seed}", f"--count={seed_count}",
-               f"--max-failures={max_failures}", *([f"--kind={run_kind}"] if run_kind else [])]
-    result = subprocess.run(command, stdout=subprocess.PIPE, text=True)
-    failures = [(int(seed), check) for seed, check in FAILURE_PATTERN.findall(result.stdout)]
-    if not failures:
-        result.check_returncode()
-    return min((failure for failure in failures if required_check in (None, failure[1])), default=None)
+               "--max-failures=100", *([f"--kind={run_kind}"] if run_kind else [])]
+    has_other_failure = False
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        for failure in filter(None, map(FAILURE_PATTERN.match, process.stdout)):
+            if required_check in (None, failure[2]):
+                process.kill()
+                return int(failure[1]), failure[2]
+            has_other_failure = True
+    if process.returncode != 0 and not has_other_failure:
+        raise subprocess.CalledProcessError(process.returncode, command)
+    return None
 
 
 def run_random_schedules(mutation, mutated_source, seed_count):

@@ -40,6 +40,7 @@ final class MixedWorkload {
     private static final int MAX_TIME_TO_LIVE_MILLIS = 3000;
     private static final int MAX_EVENT_AGE_MILLIS = 3000;
     private static final int MAX_EVENT_LEAD_MILLIS = 10_000;
+    private static final int MAX_REQUEST_ID_LEAD_MILLIS = 900;
     private static final List<Long> INCREMENTS = List.of(1L, 1000L, 1_000_000L);
     private static final Set<Command> UNCONDITIONAL_COMMANDS = Set.of(Command.SET, Command.SETNEWER);
     private static final Set<String> COMMANDS_OF_LEVEL_4 = Set.of("GET", "SCAN", "SET", "DEL", "SETNEWER");
@@ -252,7 +253,9 @@ final class MixedWorkload {
                 case 1 -> keyClient.createSet().withNx();
                 default -> createCompareAndSet();
             };
-            var requestId = new RequestId(simulation.getTrueTimeMillis() * 1000, random.nextLong());
+            // Only an id that is further ahead than the ballots has to raise one.
+            long leadMillis = random.nextBoolean() ? 0 : random.nextInt(MAX_REQUEST_ID_LEAD_MILLIS);
+            var requestId = new RequestId((simulation.getTrueTimeMillis() + leadMillis) * 1000, random.nextLong());
             sendAttempts("request id", keyClient.createIdentifiedWrite(command, requestId), coordinator);
         }
 
