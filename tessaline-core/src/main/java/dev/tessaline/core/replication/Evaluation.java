@@ -57,8 +57,7 @@ final class Evaluation {
             KeyState newState = evaluation.applyRequest(request, time);
             byte[] value = newState == null || request.getKind() != KeyRequest.Kind.UPDATE ? null : newState.getValue();
             newValueBytes += value == null ? 0 : value.length;
-            if (divisibleBatch != null
-                    && (newValueBytes >= MAX_NEW_VALUE_BYTES || (state.hasReportHistory() && exposesOthers(request)))) {
+            if (divisibleBatch != null && newValueBytes >= MAX_NEW_VALUE_BYTES) {
                 divisibleBatch.postponeRequestsAfter(request);
             }
         }
@@ -78,18 +77,6 @@ final class Evaluation {
             var _ = evaluation.applyRequest(request, time);
         }
         return evaluation;
-    }
-
-    /**
-     * A report that is ahead is blind at any time, so it can make a conditional write UNCERTAIN without a fault. Returns
-     * whether a read or a SET would fail with it, if the batch went on after {@code request}.
-     */
-    private static boolean exposesOthers(KeyRequest request) {
-        KeyRequest next = request.next;
-        return next != null
-                && (request.isRead()
-                        ? !next.isRead()
-                        : next.getKind() == KeyRequest.Kind.SET && request.getKind() != KeyRequest.Kind.SET);
     }
 
     /** Returns the evaluation of requests that have had their results since their blind store. */

@@ -19,6 +19,7 @@ import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.environment.Packet;
 import dev.tessaline.simulator.environment.SimulatedHost;
 import dev.tessaline.simulator.replication.StaticCluster.TestNode;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -75,7 +76,6 @@ class ProposalTest extends ProposalFixture {
         assertThat(readValue()).isEqualTo("texts");
     }
 
-    /** A key with a report history splits its batches. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void everyPipelineOfFourCommandsSucceedsInOrder(boolean hasReportHistory) {
@@ -113,6 +113,18 @@ class ProposalTest extends ProposalFixture {
                     (result, expected) -> assertThat(Optional.<Object>ofNullable(cluster.awaitResult(result)))
                             .isEqualTo(expected));
         }
+    }
+
+    @Test
+    void aDeepPipelineOfSetsAndDeletesOfAKeyWithReportsSucceeds() {
+        cluster.awaitResult(rival.setNewer(KEY, cluster.simulation.getTrueTimeMillis(), "report"));
+        List<CompletableFuture<WriteResult>> deletes = new ArrayList<>();
+        for (int index = 0; index < 3000; index++) {
+            var _ = proposer.set(KEY, "value");
+            deletes.add(proposer.delete(KEY));
+        }
+
+        assertThat(deletes).allMatch(delete -> cluster.awaitResult(delete).keyExisted());
     }
 
     @Test
