@@ -2,6 +2,7 @@ package dev.tessaline.simulator.schedule;
 
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.simulator.check.Check;
 import dev.tessaline.simulator.check.CheckFailure;
@@ -9,6 +10,7 @@ import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -108,11 +110,24 @@ final class DisasterRecovery {
         boolean expired = value.expiresAtMillis() != VersionedValue.NO_EXPIRY
                 && value.expiresAtMillis() <= node.getHost().getWallTimeMicros() / 1000;
         VersionedValue stored = node.getStoredValue(key);
-        return value.equals(stored)
+        return (stored != null
+                        && isSameWrite(stored, value)
+                        && Arrays.equals(stored.value(), value.value())
+                        && stored.expiresAtMillis() == value.expiresAtMillis())
                 || ((expired || value.isTombstone())
                         && !value.version().hasReportHistory()
                         && !hasValueOnAnyMember(key))
-                || (expired && VersionedValue.createTombstone(value.version()).equals(stored));
+                || (expired && stored != null && stored.isTombstone() && isSameWrite(stored, value));
+    }
+
+    /** A restored copy may add its promise to a record. If that is open, a proposal without a change then closes it. */
+    private static boolean isSameWrite(VersionedValue stored, VersionedValue value) {
+        Version version = stored.version();
+        return stored.getWriteInfo().equals(value.getWriteInfo())
+                && (version.equals(value.version())
+                        || (stored.extension().history() != null
+                                && version.compareTo(value.version()) > 0
+                                && version.hasReportHistory() == value.version().hasReportHistory()));
     }
 
     private boolean hasValueOnAnyMember(Key key) {
