@@ -59,6 +59,14 @@ have directed tests, four of them in `PartialStoreTest`.
 Moving ballots ahead of cluster time also made two directed tests pass without the rules that they test, which only the mutations showed.
 
 The checkers had mistakes too. A `DEL` and a restore can share one ballot, so that ballot is not a tombstone's. Two floors of one microsecond
-differ in their write ids, and mean the same. And the limit on a catch-up allows for records but not for changes, so two runs with
+differ in their write ids, and mean the same. A record that inherits a promise in a recovery is not lost. The final step of all clocks overtook a
+delayed read of an expiring key. And the limit on a catch-up allows for records but not for changes, so two runs with
 contention at 5,000 B/s finished 35 and 47 s late, and one general run 87 s late. The limit stays as it was. Runs with contention now stream at the
 default rate, and general runs with that throttle and a long change log send a tenth of the bursts on mixed keys.
+
+## Mutations
+
+Each of the model's rules has a mutation, and so does each departure from it. All 145 entries of `mutations.toml` were caught, in parts, on commits
+before the last fixes: 67 by random seeds, the latest at seed 277, and the others by directed tests. Five entries had gone stale without failing to
+apply: their test had come to pass without the rule, because `DEL` and the jobs no longer reach it or because ballots lead cluster time.
+`ballot-below-request-id` survived for the same reason until the workload sent ids that are ahead.

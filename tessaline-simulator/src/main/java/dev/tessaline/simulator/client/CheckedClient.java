@@ -72,6 +72,10 @@ public final class CheckedClient {
         return overloadedWriteCount;
     }
 
+    public boolean hasOpenCalls() {
+        return connections.hasOpenCalls();
+    }
+
     Connections getConnections() {
         return connections;
     }

@@ -55,6 +55,10 @@ final class Connections implements NodeObserver {
                 .formatted(node, nodes.getSimulation().getScheduler().getTime().toMillis());
     }
 
+    boolean hasOpenCalls() {
+        return !openCalls.isEmpty();
+    }
+
     void setOverloaded(boolean overloaded) {
         this.overloaded = overloaded;
     }

@@ -262,6 +262,8 @@ public final class SimulatedCluster {
             liveness.awaitTombstonesPurged();
             return;
         }
+        // A request that is checked against true time must not meet the stepped clocks.
+        runUntil("replies to all requests", () -> !client.hasOpenCalls());
         nodes.getAllNodes().forEach(node -> node.getHost().setClockSkew(maxTimestampLead));
         liveness.awaitTombstonesPurged();
         nodes.getAllNodes().forEach(node -> node.getHost().setClockSkew(Duration.ZERO));
