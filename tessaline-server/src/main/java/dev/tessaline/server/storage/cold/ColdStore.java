@@ -318,7 +318,11 @@ public final class ColdStore implements Closeable {
         database.write((rocks, families) -> {
             adjustWriteRate(rocks, families);
             try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
-                rocks.flush(options, families);
+                // While an automatic flush runs, RocksDB may stop waiting once that has ended. See
+                // journal/bug-early-flush-return.md.
+                do {
+                    rocks.flush(options, families);
+                } while (rocks.getAggregatedLongProperty("rocksdb.num-immutable-mem-table") > 0);
             }
         });
         database.recordManifestSize();
