@@ -9,10 +9,13 @@ import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeProcess;
 import dev.tessaline.bench.cluster.Polling;
 import dev.tessaline.bench.faults.PrivateNetwork.Partition;
+import dev.tessaline.checker.conditional.KeyReply;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.commons.io.FileUtils;
 
 /** Takes backups during faults and moves, and restores each into a new cluster of another size. */
@@ -73,8 +76,10 @@ final class BackupScenario {
             new Traffic(restoredCalls, restored::getAddresses).readBackKeys(audit.recording);
         }
         FileUtils.deleteDirectory(directory.toFile());
+        Set<String> expiredKeys = findTextKeysExpiredSince(backupStartMicros);
         for (Call call : restoredCalls.getCalls()) {
-            if (call.isRead()) {
+            if (call.isRead()
+                    && !(isAbsent(call) && expiredKeys.contains(call.access().key()))) {
                 audit.recording.addCall(new Call(
                         call.access(),
                         "backup",
@@ -86,6 +91,25 @@ final class BackupScenario {
                         call.reply()));
             }
         }
+    }
+
+    /**
+     * A value can expire in the restored cluster although a conditional write has replaced it in the source. No state
+     * of the source then explains its absence.
+     */
+    private Set<String> findTextKeysExpiredSince(long startMicros) {
+        long nowMillis = audit.recording.getTimeMicros() / 1000;
+        return audit.recording.getCalls().stream()
+                .map(Call::access)
+                .filter(access -> ValueNames.isTextKey(access.key())
+                        && access.expiresAtMillis() >= startMicros / 1000
+                        && access.expiresAtMillis() <= nowMillis)
+                .map(Access::key)
+                .collect(Collectors.toSet());
+    }
+
+    private static boolean isAbsent(Call read) {
+        return new KeyReply.Value(null).equals(read.reply());
     }
 
     private AdminCommand startBackup(NodeProcess contact) throws IOException {
