@@ -78,5 +78,5 @@ Neither was letting a waiting `SET` count as overwritten by another's proposal, 
 - **Every proposal queries first.** Skipping that on a busy key saves one of three round trips, but a batch without a change must query anyway.
 - **`RESETEVENTTIME` lowers every floor under which a report gets `ERR`,** also one within the limit on event times. The design reset only those beyond it, which left five minutes without a remedy.
 - **A header read that needs the disk checks the purged round again.** The model merges and reads in one step. A review found that a purge can erase the promise in between, and two `INCR`s then returned 1.
-- **The requests of a batch share its outcome.** A report that is ahead is blind whatever the ballots are, so it can still make a raced write `UNCERTAIN`, and fail the reads and `SET`s beside it.
-  Splitting such batches on keys with reports was built and deleted. It first caused a livelock of `SET`, `GET`, `DEL`, and then failed 4,587 commands of a pipeline of 3,000 `SET`s and `DEL`s, each in a batch of its own.
+- **An overwritten batch fails only in part.** A report that is ahead is blind whatever the ballots are, so it can still make a raced write `UNCERTAIN`. The requests from the batch's first `SET` on, and reads of a settled base, succeed.
+  Splitting such batches beforehand on keys with reports was built and deleted. It first caused a livelock of `SET`, `GET`, `DEL`, and then failed 4,587 commands of a pipeline of 3,000 `SET`s and `DEL`s, each in a batch of its own.

@@ -9,7 +9,6 @@ import dev.tessaline.core.store.WriteInfo;
 import dev.tessaline.core.time.TimeBounds;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The results of a batch's requests on one base, and the state in which they leave the key. They share one change. */
@@ -26,6 +25,11 @@ final class Evaluation {
     private KeyState state;
     private boolean changed;
     private boolean earlierAttempt;
+    private boolean overwritten;
+
+    /** Whether a query has shown that the key had the base, whatever becomes of the proposal. */
+    private boolean baseSettled;
+
     private boolean refusesWrongFloor;
     private @Nullable RequestId requestId;
     private int ignoredReportCount;
@@ -98,6 +102,22 @@ final class Evaluation {
         return repetition;
     }
 
+    /**
+     * Like {@link #repeatOn}, if a blind write has replaced the attempt or the record that beat it. The requests from the
+     * first SET on do not depend on which, so they count as made just before that write. The others fail, apart from reads
+     * of a settled base.
+     */
+    Evaluation repeatBeforeBlindWrite(KeyState present) {
+        Evaluation repetition = repeatOn(present);
+        repetition.overwritten = true;
+        repetition.baseSettled = baseSettled;
+        return repetition;
+    }
+
+    void markBaseSettled() {
+        baseSettled = true;
+    }
+
     boolean hasChange() {
         return changed;
     }
@@ -129,9 +149,17 @@ final class Evaluation {
     void setResults(KeyRequest first, Version storedVersion) {
         Version version = storedVersion.withoutPendingErasure();
         KeyRequest request = first;
-        for (Step step : steps) {
-            setResult(Objects.requireNonNull(request), step, version);
-            request = request.next;
+        boolean unknown = overwritten;
+        // Reads at the end may have left the batch.
+        for (int index = 0; index < steps.size() && request != null; index++, request = request.next) {
+            Step step = steps.get(index);
+            unknown &= request.getKind() != KeyRequest.Kind.SET;
+            if (!unknown || (request.isRead() && baseSettled && !step.followsChange)) {
+                setResult(request, step, version);
+            } else {
+                request.refusal = new RequestException(
+                        request.isRead() ? RequestException.Kind.NOQUORUM : RequestException.Kind.UNCERTAIN);
+            }
         }
     }
 

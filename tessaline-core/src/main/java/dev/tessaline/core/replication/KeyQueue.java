@@ -244,7 +244,7 @@ final class KeyQueue {
             refuseRequests(request -> request.isAbandonedWrite(nowNanos) ? noQuorum : null);
         }
 
-        /** Moves the running requests that follow {@code last} to the next batch. Nothing may have been stored. */
+        /** Moves the running requests that follow {@code last} to the next batch. No store may contain a write of them. */
         void postponeRequestsAfter(KeyRequest last) {
             KeyRequest postponed = last.next;
             if (postponed == null) {

@@ -190,6 +190,14 @@ abstract class Operation {
         return rounds.isActive(FeatureLevel.LEVEL_5);
     }
 
+    final @Nullable KeyRequest findLastWrite() {
+        KeyRequest lastWrite = null;
+        for (KeyRequest request = batch.getFirst(); request != null; request = request.next) {
+            lastWrite = request.isRead() ? lastWrite : request;
+        }
+        return lastWrite;
+    }
+
     final boolean hasConditionalWrite() {
         for (KeyRequest request = batch.getFirst(); request != null; request = request.next) {
             if (request.getKind() == KeyRequest.Kind.UPDATE

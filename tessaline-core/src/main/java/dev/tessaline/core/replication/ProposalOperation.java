@@ -42,6 +42,10 @@ final class ProposalOperation extends Operation {
 
     private Version ballot = Version.NONE;
     private boolean queriesValue;
+
+    /** Whether a read could have returned what the query before the running prepare found. */
+    private boolean querySettled;
+
     private boolean reportAccepted;
 
     /** The results that the requests get if the running store succeeds. */
@@ -154,6 +158,8 @@ final class ProposalOperation extends Operation {
                         rounds.getTimeNanos(),
                         evaluation.hasChange() && !reports && !startsWithSet()));
         raiseHighestPromise(ballot);
+        RecordBuffer base = result.getLatest();
+        querySettled = result.isSettled() && !(base.hasValue() && Expiry.isExpired(base.getExpiresAtMillis(), now));
 
         new PrepareRound(this, ballot, result).start();
     }
@@ -180,6 +186,11 @@ final class ProposalOperation extends Operation {
         if (evaluation == null || needsUnloadedValue(result, evaluation)) {
             return;
         }
+        if (evaluation.hasChange()
+                && querySettled
+                && (queried == null ? result.getLatest().isAbsent() : result.hasRecord(queried))) {
+            evaluation.markBaseSettled();
+        }
         if (evaluation.getMinBallotMicros() >= ballot.timestampMicros()) {
             repeatQuery();
         } else if (!evaluation.hasChange() || admitNewVersion()) {
@@ -189,7 +200,7 @@ final class ProposalOperation extends Operation {
 
     private void startAccept(QueryResult result, Evaluation evaluation) {
         if (evaluation.hasChange() && !reports) {
-            attempts.addAccept(ballot, evaluation, startsWithSet());
+            attempts.addAccept(ballot, evaluation);
         }
         reportAccepted |= reports && evaluation.hasChange();
         outcome = evaluation;
@@ -249,6 +260,12 @@ final class ProposalOperation extends Operation {
         StoredAttempts.Verdict verdict = attempts.judgeRequests(getFirstUnanswered(), state);
         if (verdict instanceof StoredAttempts.Applied(Evaluation earlier)) {
             return earlier.repeatOn(state);
+        }
+        if (verdict instanceof StoredAttempts.Overwritten(Evaluation earlier)) {
+            if (firstUnanswered == null) {
+                batch.postponeRequestsAfter(Objects.requireNonNull(findLastWrite()));
+            }
+            return earlier.repeatBeforeBlindWrite(state);
         }
         if (verdict instanceof StoredAttempts.Unknown) {
             batch.failAfterStore();

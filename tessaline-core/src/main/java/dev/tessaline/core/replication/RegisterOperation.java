@@ -172,12 +172,4 @@ final class RegisterOperation extends Operation {
         }
         return current;
     }
-
-    private @Nullable KeyRequest findLastWrite() {
-        KeyRequest lastWrite = null;
-        for (KeyRequest request = batch.getFirst(); request != null; request = request.next) {
-            lastWrite = request.isRead() ? lastWrite : request;
-        }
-        return lastWrite;
-    }
 }

@@ -19,8 +19,11 @@ final class StoredAttempts {
     /** What a base shows of the attempts. */
     sealed interface Verdict {}
 
-    /** The base contains the attempt of {@code evaluation}, or has overwritten it. */
+    /** The base contains the attempt of {@code evaluation}. */
     record Applied(Evaluation evaluation) implements Verdict {}
+
+    /** The base descends from a later blind write, which has erased whether an attempt took effect. */
+    record Overwritten(Evaluation evaluation) implements Verdict {}
 
     record NotApplied() implements Verdict {}
 
@@ -40,16 +43,11 @@ final class StoredAttempts {
 
     private @Nullable Version firstAccept;
 
-    /** Whether no result depends on the base, so that the batch can be linearized just before any later blind write. */
-    private boolean independentOfBase;
-
     void addBlindStore(Version version) {
-        independentOfBase = true;
         attempts.add(new Attempt(version.withoutFlags(), Evaluation.ofBlindStore()));
     }
 
-    void addAccept(Version ballot, Evaluation evaluation, boolean startsWithSet) {
-        independentOfBase |= startsWithSet;
+    void addAccept(Version ballot, Evaluation evaluation) {
         firstAccept = firstAccept == null ? ballot : firstAccept;
         attempts.add(new Attempt(ballot, evaluation));
         verdicts.put(ballot, new Applied(evaluation));
@@ -67,7 +65,6 @@ final class StoredAttempts {
         attempts.clear();
         verdicts.clear();
         firstAccept = null;
-        independentOfBase = false;
         return true;
     }
 
@@ -108,8 +105,8 @@ final class StoredAttempts {
     /** Judges a history that has none of the changes in {@link #verdicts}. */
     private Verdict judgeUnrelatedHistory(ChangeHistory history, long purgedRound) {
         Attempt earliest = attempts.getFirst();
-        if (independentOfBase && history.root().compareTo(earliest.version) >= 0) {
-            return new Applied(earliest.evaluation);
+        if (history.root().compareTo(earliest.version) >= 0) {
+            return new Overwritten(earliest.evaluation);
         }
         boolean evicted = firstAccept != null && history.coveredAbove().compareTo(firstAccept) >= 0;
         return evicted || purgedRound >= earliest.version.timestampMicros() ? new Unknown() : new NotApplied();

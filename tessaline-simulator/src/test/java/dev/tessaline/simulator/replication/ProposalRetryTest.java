@@ -16,11 +16,9 @@ import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.simulator.environment.NetworkRule;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store that has missed its votes takes effect at most once, and so does a resent request id. */
 class ProposalRetryTest extends ProposalFixture {
@@ -133,7 +131,6 @@ class ProposalRetryTest extends ProposalFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "The requests of a batch share its outcome", withExceptions = CompletionException.class)
     void aReportThatErasesTheHistoryFailsNoReadOrSetBesideTheIncrement() {
         cluster.awaitResult(reader.setNewer(KEY, cluster.simulation.getTrueTimeMillis(), "0"));
         runFor(200);
@@ -141,7 +138,8 @@ class ProposalRetryTest extends ProposalFixture {
         NetworkRule accepts = holdRecords(proposer, first, second, third);
         var read = proposer.get(KEY);
         var increment = startUpdate(proposer, new Increment(1));
-        var set = proposer.set(KEY, "later");
+        var set = proposer.set(KEY, "overwritten");
+        var trailingRead = proposer.get(KEY);
         runFor(20);
         cluster.awaitResult(startIncrement(rival));
         cluster.awaitResult(reader.setNewer(KEY, cluster.simulation.getTrueTimeMillis() + 60_000, "ahead"));
@@ -151,7 +149,7 @@ class ProposalRetryTest extends ProposalFixture {
         assertThat(cluster.awaitFailure(increment)).isEqualTo(RequestException.Kind.UNCERTAIN);
         assertThat(cluster.awaitResult(read)).isEqualTo("0");
         cluster.awaitResult(set);
-        assertThat(readValue()).isEqualTo("later");
+        assertThat(cluster.awaitResult(trailingRead)).isEqualTo("ahead");
     }
 
     @Test
