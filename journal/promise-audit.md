@@ -6,6 +6,24 @@ since the last release, extended that check, and wrote the fixes of its findings
 
 A **call** is one key of one command. A complete `SCAN` or `export` counts as a read of each of 10,000 preloaded keys.
 
+## The audit of 0.7.0
+
+The auditor had written none of the conditional writes. [fault-testing.md](../docs/fault-testing.md#results) has the runs.
+
+**Two searches.** The audit's search knew the times of reports and expiries, but no conditions. The simulator's `KeyHistory` knows the conditions, but lets a value expire at any time.
+Adding increments, appends and uncertain creations to the first would have repeated the second. So `KeyHistory` gets the replies, and the old search gets each value reduced to the `SET` or report from which it stems.
+The two orders that they find may differ, so a history that breaks only both rules together would pass.
+
+| Symptom | Cause | Resolution |
+|---|---|---|
+| One client's pipeline `SET`, `GET`, `DEL` of a key with reports got `NOQUORUM` after 1.2 s, without a fault. | The proposal postponed the `DEL`, saw only a blind write, and gave the batch back, which formed again. | Fixed in the product |
+| One in 19,000 calls without a fault is a conditional write that gets `UNCERTAIN`. | It lost a race, and a report whose event time is ahead erased the history. | Documented. The audit accepts exactly these, also for `DEL`, which 0.6.0 served. |
+| A `SET` and a `GET` failed with such a write. Two `DEL`s got `UNCERTAIN` on keys without reports. | The first two shared its batch. Each `DEL` took over 100 ms, longer than a ballot's lead, and a `SET` followed. | **Open.** The audit fails on these. |
+| `backups` found one key without a legal order. | The audit's model was wrong. The backup copied an expiring value, which `SET GET` replaced in the source, and which then expired in the restored cluster. | Such an absence is no longer a read of the source. |
+| `clock-jumps` failed on refused reports. | The scenario was wrong. | [H88](bug-H88-refused-reports-after-clock-jumps.md) |
+
+Three runs while the traffic was developed are not in the results. Two of `clock-jumps` showed H88 and the first two rows. One of `moves`, with eleven nodes on three vCPUs, timed out in its export. None had a wrong answer.
+
 ## The audit of 0.5.0
 
 The auditor read the rewritten request path, client port, storage engine and continuous repair, and the changes to ownership, time and
