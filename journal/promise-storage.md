@@ -56,7 +56,24 @@ permanent tombstones again, which an earlier release removed from there for spee
 `VersionCache` drops a header with an extension. Cells that hold only a promise would need 48 bytes instead of 32 for every key, and would still not hold a `DEL`'s tombstone. The value cache stores whole log entries, so
 header reads of such keys use it instead.
 
+## Cost
+
+The target was at most 5% more CPU for keys without conditional writes. [performance.md](../docs/performance.md#070-against-060) has the figures.
+
+| Attempt | Result |
+|---|---|
+| The releases in turns, four clusters at once | Useless. The host withheld 12-71% of the CPU time (the vCPUs waited 496-2,046 s per run), both releases fell behind their rate, and equal runs differed by up to 60%. |
+| Both releases at once, swapping CPUs (waits of 5-74 s per run) | Within 1% for the mixed workloads, in and beyond memory. The last eight CPUs gave figures about 5% lower for either release, which explains the worst pairs. |
+| In turns on a quiet host (waits of 1-3 s) | Mixed workloads are level at their peak. Only `SET`s at a fixed rate cost 12% more, against 2% less side by side. **That misses the target, and is unexplained.** |
+
+In a profile of the mixed workload, the header read after each store had 3.2% of the Java samples, two thirds of it in the prefetch. It is the first suspect. The commit thread already sees each promise as it merges,
+and its order is all that the vote rule needs. So it could report that a batch met none, and the replica could skip the reads. That is not built.
+
+Side by side, the write-only runs of 0.7.0 had a p99 of 150-670 ms in all six pairs, and those of 0.6.0 5-33 ms. Alone, its longest request took 73 ms, and no JVM pause reached 100 ms. The cause was not found.
+Tables with many promises were not timed under blind writes; `PromiseFilterTest` only counts their lookups.
+
 ## Tests
 
 `StorageModelTest` and `KilledProcessTest` compare random prepares, accepts, purges, loads, restarts and torn writes with a map that uses `VersionedValue.mergeInto`. `PromiseStorageTest` and `PromiseFilterTest` are directed.
-The model's first failure was its own: it drew a ballot below `Version.NONE`, which no coordinator can.
+The model's first failure was its own: it drew a ballot below `Version.NONE`, which no coordinator can. Eleven of twelve mutations of the new code failed a test; the twelfth, in the check of a base in the
+tables, got a test of its own. The test of the largest record found [an older bug](bug-early-flush-return.md).
