@@ -231,7 +231,7 @@ final class AuditedCluster {
                 <= Math.min(MAX_REPLY_MICROS, MAX_USUAL_REPLY_MICROS + stalledMicros);
     }
 
-    /** Returns the calls that it has checked. It accepts any {@linkplain ReportRaces lost race}. */
+    /** Returns the calls that it has checked. It accepts any {@linkplain LostRaces lost race}. */
     List<Call> expectCalls(String expectation, List<NodeProcess> nodes, Action action, Predicate<Call> isExpected)
             throws IOException, InterruptedException {
         Set<String> nodeAddresses =
@@ -242,18 +242,18 @@ final class AuditedCluster {
                 .filter(call -> call.startMicros() >= startMicros && nodeAddresses.contains(call.node()))
                 .toList();
         List<Call> failing = calls.stream().filter(isExpected.negate()).toList();
-        if (failing.stream().anyMatch(Call::isUncertain)) {
+        if (failing.stream().anyMatch(call -> call.isUncertain() || call.isRead())) {
             // A report is recorded only when its reply arrives.
             sleepSeconds(2);
         }
-        ReportRaces races = new ReportRaces(recording.getCalls());
+        LostRaces races = new LostRaces(recording.getCalls());
         List<Call> unexpected =
                 failing.stream().filter(call -> !races.isLostRace(call)).toList();
         long maxMicros = calls.stream()
                 .mapToLong(call -> call.endMicros() - call.startMicros())
                 .max()
                 .orElse(0);
-        String summary = "%s: %d of %d calls, %d lost to a report, slowest %d ms"
+        String summary = "%s: %d of %d calls, %d lost a race, slowest %d ms"
                 .formatted(
                         expectation,
                         calls.size() - failing.size(),
