@@ -123,6 +123,10 @@ final class KeyQueue {
             }
             previous.nextInBucket = batch.nextInBucket;
         }
+        if (batch.nextInBucket != null) {
+            // Otherwise a spare batch would keep that one alive after it has been dropped with a large value.
+            batch.nextInBucket = null;
+        }
         // The rounds of a batch have buffers of their own, which would keep a large value from being collected.
         if (!batch.hadLargeValue) {
             batch.releaseRequests();

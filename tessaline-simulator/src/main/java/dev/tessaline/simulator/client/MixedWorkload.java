@@ -1,5 +1,6 @@
 package dev.tessaline.simulator.client;
 
+import dev.tessaline.checker.Outcome;
 import dev.tessaline.checker.conditional.KeyCommand;
 import dev.tessaline.checker.conditional.KeyReply;
 import dev.tessaline.core.replication.Expiry;
@@ -13,6 +14,7 @@ import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -157,6 +159,11 @@ final class MixedWorkload {
         private int callCount;
         private int openCallCount;
 
+        /** The conditional writes of each coordinator that are in progress, and when the last one ended UNCERTAIN. */
+        private final IdentityHashMap<SimulatedNode, Integer> openConditionalCounts = new IdentityHashMap<>();
+
+        private final IdentityHashMap<SimulatedNode, Long> lastUncertainNanos = new IdentityHashMap<>();
+
         MixedKey() {
 
             Set<Command> allowed =
@@ -280,7 +287,7 @@ final class MixedWorkload {
         /**
          * A blind write can hide whether a proposal took effect, which then ends as UNCERTAIN without a fault. That is
          * allowed only long before the deadline, and only if {@code mayBeHidden}: for a write with a request id, and for a
-         * conditional one that overlaps other calls on a key with reports.
+         * conditional one that overlaps other calls on a key with reports. A read of its batch may get NOQUORUM.
          */
         private void trackCall(String name, SimulatedNode coordinator, Call call, BooleanSupplier mayBeHidden) {
             openCallCount++;
@@ -296,8 +303,16 @@ final class MixedWorkload {
                                     .toNanos()
                             / 2;
             boolean needsUpgrade = !Connections.canPropose(coordinator) && !COMMANDS_OF_LEVEL_4.contains(name);
+            int conditionalCount =
+                    name.equals("GET") || name.equals("SCAN") || name.equals("SET") || name.equals("SETNEWER") ? 0 : 1;
+            openConditionalCounts.merge(coordinator, conditionalCount, Integer::sum);
             call.addListener(() -> {
                 openCallCount--;
+                openConditionalCounts.merge(coordinator, -conditionalCount, Integer::sum);
+                if (conditionalCount > 0 && call.getOutcome() == Outcome.UNCERTAIN) {
+                    lastUncertainNanos.put(
+                            coordinator, simulation.getScheduler().getTimeNanos());
+                }
                 counts.merge("mixed %s %s".formatted(name, call.getOutcome()), 1L, Long::sum);
             });
             workload.trackCall(coordinator, call, () -> {
@@ -305,10 +320,15 @@ final class MixedWorkload {
                 if (needsUpgrade && failure != null && failure.getKind() == RequestException.Kind.ERR) {
                     return true;
                 }
+                long nowNanos = simulation.getScheduler().getTimeNanos();
+                boolean sharesFailure = name.equals("GET")
+                        && (openConditionalCounts.getOrDefault(coordinator, 0) > 0
+                                || lastUncertainNanos.getOrDefault(coordinator, -1L) == nowNanos);
                 return failure != null
-                        && failure.getKind() == RequestException.Kind.UNCERTAIN
+                        && failure.getKind()
+                                == (sharesFailure ? RequestException.Kind.NOQUORUM : RequestException.Kind.UNCERTAIN)
                         && mayBeHidden.getAsBoolean()
-                        && simulation.getScheduler().getTimeNanos() < earlyReplyLimitNanos;
+                        && nowNanos < earlyReplyLimitNanos;
             });
         }
     }

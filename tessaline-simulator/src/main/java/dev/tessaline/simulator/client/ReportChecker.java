@@ -85,9 +85,10 @@ final class ReportChecker {
         });
         return result -> {
             if (replaced != null) {
-                // A later restore may share the proposal of this DEL, so its version need not be that of a tombstone.
+                // A later restore may share the proposal of this DEL, and a later report may adopt it. So its version
+                // may be that of any record, and the minimum has the latest expiry.
                 recordCompletion(
-                        new VersionedValue(result.version().withoutFlags(), new byte[0], VersionedValue.NO_EXPIRY),
+                        new VersionedValue(result.version().withoutFlags(), new byte[0], Long.MAX_VALUE),
                         VersionedValue.createTombstone(replaced.version()));
             }
         };

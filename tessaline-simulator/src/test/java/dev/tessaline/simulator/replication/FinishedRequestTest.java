@@ -3,8 +3,10 @@ package dev.tessaline.simulator.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.replication.KeyRequest;
+import dev.tessaline.core.replication.KeyUpdate;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.ResetEventTime;
+import dev.tessaline.core.replication.UpdateResult;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
@@ -31,6 +33,37 @@ class FinishedRequestTest extends CoordinatorFixture {
         System.gc();
 
         assertThat(references).hasSize(240).allMatch(reference -> reference.refersTo(null));
+    }
+
+    /** The burst leaves more spare batches than the updates use, and some have shared a bucket with those that they do. */
+    @Test
+    void noSpareBatchRetainsALargeValue() {
+        List<Key> largeKeys = createKeys(500);
+        for (Key key : largeKeys) {
+            List.of(first, second, third).forEach(node -> node.plantRecord(key, 5, "x".repeat(5000)));
+        }
+        createKeys(6000).subList(3000, 6000).stream()
+                .map(outsider::get)
+                .toList()
+                .forEach(cluster::awaitResult);
+        List<WeakReference<Object>> values = new ArrayList<>();
+        KeyUpdate read = (state, _) -> {
+            values.add(new WeakReference<>(state.getValue()));
+            return UpdateResult.ofNoChange(0);
+        };
+        largeKeys.stream()
+                .map(key -> outsider.<UpdateResult>startRequest(call -> outsider.coordinator.update(key, read, call)))
+                .toList()
+                .forEach(cluster::awaitResult);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        System.gc();
+
+        // The last reply stays in the buffers of the coordinator.
+        assertThat(values)
+                .hasSize(500)
+                .filteredOn(value -> !value.refersTo(null))
+                .hasSizeLessThan(3);
     }
 
     private void submitRequest(Key key, KeyRequest.Kind kind, List<WeakReference<Object>> references) {

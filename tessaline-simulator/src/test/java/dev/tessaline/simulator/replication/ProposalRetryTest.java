@@ -16,9 +16,11 @@ import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.simulator.environment.NetworkRule;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store that has missed its votes takes effect at most once, and so does a resent request id. */
 class ProposalRetryTest extends ProposalFixture {
@@ -150,6 +152,25 @@ class ProposalRetryTest extends ProposalFixture {
         assertThat(cluster.awaitResult(read)).isEqualTo("0");
         cluster.awaitResult(set);
         assertThat(cluster.awaitResult(trailingRead)).isEqualTo("ahead");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The read follows a write with an unknown outcome, and precedes an overwritten one",
+            withExceptions = CompletionException.class)
+    void aReportThatErasesTheHistoryFailsNoReadBetweenTheIncrementAndASet() {
+        var _ = proposer.get(KEY);
+        NetworkRule accepts = holdRecords(proposer, first, second, third);
+        var _ = startIncrement(proposer);
+        var read = proposer.get(KEY);
+        var _ = proposer.set(KEY, "overwritten");
+        runFor(20);
+        cluster.awaitResult(startIncrement(rival));
+        cluster.awaitResult(reader.setNewer(KEY, cluster.simulation.getTrueTimeMillis() + 60_000, "ahead"));
+
+        accepts.release();
+
+        assertThat(cluster.awaitResult(read)).isNotNull();
     }
 
     @Test
