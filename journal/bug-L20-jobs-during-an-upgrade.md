@@ -7,4 +7,4 @@ Found by a model tester of those fixes. With two nodes on 0.5.0, `restore --matc
 **Fix.** `restore --match` and `import` are refused below level 4, and `import` refuses a host of an earlier release. `abandon-restore` refuses to end a restore while a member has no run id.
 So an operator has to finish the upgrade first.
 
-**Tests.** `RestoreTest.anImportIsRefusedDuringAnUpgrade`, and the two cases of `FaultyMemberTest` with a member of 0.5.0.
+**Tests.** In 0.7.0, where the same rule holds below level 5: `ReservationTest.anUpdateIsRefusedAlone`, `ImportCommandTest` and `ClusterRestoreTest.anUpgradeDelaysARestoreOfKeysAndOneOfFormat2`.

@@ -7,4 +7,4 @@ K8 came from an earlier model audit: during an upgrade, a node of 0.4.0 listed a
 
 **Fix.** Every command that would store a value answers `ERR` for such a key. One that an earlier release stored can still be read and deleted. `IMPORTRECORD` answers `ERR` until every member is upgraded.
 
-**Tests.** `RespServerTest`, among the limits, and `RestoreTest.anImportIsRefusedDuringAnUpgrade`.
+**Tests.** `RespServerTest`, among the limits, and `ReservationTest.anUpdateIsRefusedAlone`.

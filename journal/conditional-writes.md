@@ -80,3 +80,5 @@ Neither was letting a waiting `SET` count as overwritten by another's proposal, 
 - **A header read that needs the disk checks the purged round again.** The model merges and reads in one step. A review found that a purge can erase the promise in between, and two `INCR`s then returned 1.
 - **An overwritten batch fails only in part.** A report that is ahead is blind whatever the ballots are, so it can still make a raced write `UNCERTAIN`. The requests from the batch's first `SET` on, and reads of a settled base, succeed.
   Splitting such batches beforehand on keys with reports was built and deleted. It first caused a livelock of `SET`, `GET`, `DEL`, and then failed 4,587 commands of a pipeline of 3,000 `SET`s and `DEL`s, each in a batch of its own.
+- **A pooled batch must drop its links.** A spare batch kept its neighbour in the hash bucket, and through it the large value that a conditional write had read. A model tester ran a 512m node out of heap in a minute that way.
+  The simulator has no heap, and could not find it.
