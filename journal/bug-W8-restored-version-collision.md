@@ -32,7 +32,7 @@ only from a replica that has already replaced it. A report of the second row tha
 
 **Cost.** A read of a restored report transfers the value from two replicas. A repeated store of one reads the present value on the commit thread. A comparison transfers all restored reports of its range.
 
-**Tests.** In `ReportTest`, `concurrentRestoresWithEqualVersionsHaveOneWinner`, `aReadReconcilesRestoredReportsWithEqualVersions` and `aRestoreThatFindsAnExpiryReplacesNoLaterConcurrentRestore` failed before the fix.
+**Tests.** In `ReportTest`, `concurrentRestoresWithEqualEventTimesHaveOneWinner`, `aReadReconcilesRestoredReportsWithEqualVersions` and `aRestoreThatFindsAnExpiryReplacesNoLaterConcurrentRestore` failed before the fix.
 `StorageEngineTest.restoredReportsWithEqualHeadersAreOrderedByValue` covers the engine.
 `CatchUpTest.replicasConvergeOnRestoredReportsWithEqualHeaders`, `ChangeListenerTest.restoredReportsWithEqualHeadersHaveDifferentFingerprints` and `ReportTest.aRestoreReplacesNoConcurrentReportFromJustAfterTheDelete` failed before
 their fixes. `ReportTest.aRestoreReplacesNoConcurrentReportWithTheEventTimeOfAnExpiredOne` is expected to fail.
