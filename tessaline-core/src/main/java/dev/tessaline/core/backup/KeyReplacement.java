@@ -12,6 +12,8 @@ import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteInfo;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * reply: floor of the replaced record in milliseconds | undated: 1 bit | replaced: 1 bit
  * </pre>
  */
-final class KeyReplacement extends JobUpdate {
+public final class KeyReplacement extends JobUpdate {
     private static final long UNCHANGED_REPLY = 0;
     private static final long REPLACED_FLAG = 1;
     private static final long UNDATED_FLAG = 2;
@@ -35,6 +37,22 @@ final class KeyReplacement extends JobUpdate {
     KeyReplacement(KeyedValue record, Selection selection, @Nullable JobTicket ticket) {
         super(record.key(), record.value(), ticket);
         this.selection = selection;
+    }
+
+    public static KeyReplacement decode(WireReader reader) {
+        KeyedValue record = KeyedValue.decode(reader);
+        JobTicket ticket = reader.readNullable(JobTicket::decode);
+        var selection = new Selection(reader.readLong(), reader.readLong(), reader.readBoolean(), reader.readLong());
+        return new KeyReplacement(record, selection, ticket);
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+        super.encode(writer);
+        writer.writeLong(selection.minTimestampMicros());
+        writer.writeLong(selection.maxTimestampMicros());
+        writer.writeBoolean(selection.dryRun());
+        writer.writeLong(selection.startMicros());
     }
 
     static Result decodeReply(long reply) {

@@ -175,7 +175,7 @@ final class Evaluation {
         request.keyExisted = step.observed.hasValue();
         request.setUpdateResult(step.result);
         if (step.result.error() != null) {
-            request.refusal = new RequestException(RequestException.Kind.ERR, step.result.error());
+            request.refusal = step.result.error();
         }
     }
 

@@ -17,7 +17,7 @@ import dev.tessaline.core.wire.WireWriter;
 public record JobTicket(
         Revision revision, RequestId requestId, long readTimeMicros, long floorMicros, long reply, int conflictCount)
         implements Encodable {
-    static JobTicket decode(WireReader reader) {
+    public static JobTicket decode(WireReader reader) {
         return new JobTicket(
                 Revision.decode(reader),
                 RequestId.decode(reader),

@@ -2,11 +2,14 @@ package dev.tessaline.core.replication;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.RequestId;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.TimeBounds;
+import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -24,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A paused node can run the last step at any time after the job has ended. Every write after that end follows the
  * read of the revision and changes it, so the step then fails, whatever the clocks say.
  */
-public abstract class JobUpdate implements KeyUpdate {
+public abstract class JobUpdate implements KeyUpdate, Encodable {
     private static final int MAX_CONFLICT_COUNT = 500;
 
     private final Key key;
@@ -115,6 +118,12 @@ public abstract class JobUpdate implements KeyUpdate {
     @Override
     public final boolean isExclusive() {
         return true;
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+        new KeyedValue(key, record).encode(writer);
+        writer.writeNullable(ticket);
     }
 
     protected final VersionedValue getRecord() {

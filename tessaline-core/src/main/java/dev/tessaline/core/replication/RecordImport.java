@@ -1,6 +1,7 @@
 package dev.tessaline.core.replication;
 
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteInfo;
@@ -11,12 +12,20 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** One IMPORTRECORD. The node keeps no state: the import proves that it still runs by sending the ticket back. */
-final class RecordImport extends JobUpdate {
+public final class RecordImport extends JobUpdate {
     private static final long SKIPPED_REPLY = 0;
     private static final long STORED_REPLY = 1;
 
     private RecordImport(Key key, VersionedValue record, @Nullable JobTicket ticket) {
         super(key, record, ticket);
+    }
+
+    public static RecordImport decode(WireReader reader) {
+        KeyedValue record = KeyedValue.decode(reader);
+        if (record.value().isTombstone()) {
+            throw new WireFormatException("an imported record must have a value");
+        }
+        return new RecordImport(record.key(), record.value(), reader.readNullable(JobTicket::decode));
     }
 
     static void submitImport(

@@ -1,7 +1,12 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.wire.Encodable;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
+import java.util.Objects;
+
 /** A client request failed. This is an expected outcome, so the exception has no stack trace and may be shared. */
-public final class RequestException extends Exception {
+public final class RequestException extends Exception implements Encodable {
     /**
      * The name of each constant is the error code that clients see. None may be a code that client libraries resend by
      * themselves, such as TRYAGAIN or CLUSTERDOWN: the resent command would take effect after later ones on its key.
@@ -18,7 +23,9 @@ public final class RequestException extends Exception {
         /** An argument is out of range. The request was not applied. */
         ERR("an argument is out of range"),
         /** The write was sent, but no quorum confirmed it in time. It may take effect at any later time, or never. */
-        UNCERTAIN("no majority of the key's replicas confirmed the write in time; it may or may not be applied");
+        UNCERTAIN("no majority of the key's replicas confirmed the write in time; it may or may not be applied"),
+        /** The key holds a value of a type that the command does not work on. The request was not applied. */
+        WRONGTYPE("Operation against a key holding the wrong kind of value");
 
         private final String description;
 
@@ -65,6 +72,16 @@ public final class RequestException extends Exception {
                 Kind.NOTREADY,
                 "the restore of a backup has not loaded this range yet; this attempt was not applied."
                         + " If 'tessaline backup restore' is not running, repeat it");
+    }
+
+    public static RequestException decode(WireReader reader) {
+        return new RequestException(reader.readEnum(Kind.values()), reader.readString());
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+        writer.writeEnum(kind);
+        writer.writeString(Objects.requireNonNull(getMessage()));
     }
 
     public Kind getKind() {

@@ -4,6 +4,8 @@ import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.WriteInfo;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
+import dev.tessaline.core.wire.Encodable;
+import dev.tessaline.core.wire.WireWriter;
 import java.util.OptionalLong;
 
 /**
@@ -11,7 +13,7 @@ import java.util.OptionalLong;
  * if it did. It always proposes, because a report history can still revoke a pending erasure, and with it the loss of
  * the floor that a mere read has seen.
  */
-public enum ResetEventTime implements KeyUpdate {
+public enum ResetEventTime implements KeyUpdate, Encodable {
     INSTANCE;
 
     /** Exceeds the distance by which the time of a coordinator can validly be ahead of that of another. */
@@ -59,4 +61,7 @@ public enum ResetEventTime implements KeyUpdate {
                 info.replacedWriteTimeMicros());
         return UpdateResult.ofChange(state.withWriteInfo(reset), 1);
     }
+
+    @Override
+    public void encode(WireWriter writer) {}
 }

@@ -2,6 +2,9 @@ package dev.tessaline.core.replication;
 
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteInfo;
+import dev.tessaline.core.wire.Encodable;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
 import java.util.Arrays;
 import java.util.OptionalLong;
 
@@ -10,7 +13,12 @@ import java.util.OptionalLong;
  * floor never falls, so every report that a tombstone rejected stays rejected. The number is 1 if the key then holds
  * the report.
  */
-public record RestoreReport(EventTimeWrite report) implements KeyUpdate {
+public record RestoreReport(EventTimeWrite report) implements KeyUpdate, Encodable {
+    public static RestoreReport decode(WireReader reader) {
+        return new RestoreReport(new EventTimeWrite(
+                reader.readVarLong(), reader.readBytes(VersionedValue.MAX_VALUE_BYTES), Expiry.decode(reader)));
+    }
+
     @Override
     public UpdateResult apply(KeyState state, UpdateTime time) {
         VersionedValue record = report.toRecord(time.getMillis());
@@ -41,5 +49,12 @@ public record RestoreReport(EventTimeWrite report) implements KeyUpdate {
     @Override
     public OptionalLong getEventTimeMillis() {
         return OptionalLong.of(report.eventTimeMillis());
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+        writer.writeVarLong(report.eventTimeMillis());
+        writer.writeBytes(report.value());
+        report.expiry().encode(writer);
     }
 }

@@ -6,14 +6,17 @@ import org.jspecify.annotations.Nullable;
  * The outcome of a {@link KeyUpdate}. The update defines what {@code number} and {@code value} mean.
  *
  * @param newState null if the key does not change. Any other state changes the revision, even an equal one.
- * @param error the message of an ERR reply, which the caller gets as a failure
+ * @param error what the caller gets as a failure
  */
 @SuppressWarnings("ArrayRecordComponent") // Instances are never compared, and nobody modifies the array.
 public record UpdateResult(
         @Nullable KeyState newState,
         long number,
         byte @Nullable [] value,
-        @Nullable String error) {
+        @Nullable RequestException error) {
+    public static final UpdateResult WRONG_TYPE =
+            new UpdateResult(null, 0, null, new RequestException(RequestException.Kind.WRONGTYPE));
+
     public static UpdateResult ofChange(KeyState newState, long number) {
         return new UpdateResult(newState, number, null, null);
     }
@@ -22,8 +25,9 @@ public record UpdateResult(
         return new UpdateResult(null, number, null, null);
     }
 
+    /** Returns the result of an ERR reply. */
     public static UpdateResult ofError(String message) {
-        return new UpdateResult(null, 0, null, message);
+        return new UpdateResult(null, 0, null, new RequestException(RequestException.Kind.ERR, message));
     }
 
     public UpdateResult withValue(byte @Nullable [] newValue) {

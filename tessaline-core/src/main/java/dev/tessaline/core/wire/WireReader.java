@@ -99,6 +99,10 @@ public final class WireReader {
         return readRaw(readVarInt());
     }
 
+    public byte[] readBytes(int maxLength) {
+        return readRaw(readVarInt(maxLength));
+    }
+
     public byte[] readRaw(int length) {
         int offset = skip(length);
         return Arrays.copyOfRange(buffer, offset, offset + length);

@@ -17,6 +17,7 @@ import dev.tessaline.core.replication.ScanPage;
 import dev.tessaline.core.replication.UpdateResult;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.replication.command.Append;
+import dev.tessaline.core.replication.command.Condition;
 import dev.tessaline.core.replication.command.ConditionalSet;
 import dev.tessaline.core.replication.command.Increment;
 import dev.tessaline.core.ring.TokenRange;
@@ -122,13 +123,13 @@ public final class MixedKeyClient {
         };
     }
 
-    private static ConditionalSet.Condition createCondition(KeyCommand command) {
+    private static Condition createCondition(KeyCommand command) {
         return switch (command.condition()) {
-            case NONE -> ConditionalSet.Condition.ALWAYS;
-            case NX -> ConditionalSet.Condition.IF_ABSENT;
-            case XX -> ConditionalSet.Condition.IF_PRESENT;
+            case NONE -> Condition.ALWAYS;
+            case NX -> Condition.IF_ABSENT;
+            case XX -> Condition.IF_PRESENT;
             case IFEQ ->
-                ConditionalSet.Condition.ofEquality(
+                Condition.ofEquality(
                         Objects.requireNonNull(command.expectedValue()).getBytes(US_ASCII));
         };
     }

@@ -8,6 +8,7 @@ import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.UpdateResult;
 import dev.tessaline.core.replication.WriteResult;
+import dev.tessaline.core.replication.command.Condition;
 import dev.tessaline.core.replication.command.ConditionalSet;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Completions;
@@ -241,9 +242,7 @@ final class ReportOrderChecker {
                 case SET_GET ->
                     ReportOrderChecker.this.<UpdateResult>sendRequest(
                             (service, call) -> service.update(
-                                    key,
-                                    new ConditionalSet(value, ConditionalSet.Condition.ALWAYS, Expiry.NONE, true),
-                                    call),
+                                    key, new ConditionalSet(value, Condition.ALWAYS, Expiry.NONE, true), call),
                             _ -> onWritten.run());
                 default -> startJob(value, onWritten);
             }

@@ -9,6 +9,7 @@ import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.ScanPage;
 import dev.tessaline.core.replication.UpdateResult;
 import dev.tessaline.core.replication.WriteResult;
+import dev.tessaline.core.replication.command.Condition;
 import dev.tessaline.core.replication.command.ConditionalSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
@@ -87,7 +88,7 @@ final class TimeChecker {
             this.<WriteResult>sendRequest(
                     (service, call) -> service.set(key, VALUE, expiry, call), _ -> onWritten.run());
         } else {
-            var update = new ConditionalSet(VALUE, ConditionalSet.Condition.IF_ABSENT, expiry, false);
+            var update = new ConditionalSet(VALUE, Condition.IF_ABSENT, expiry, false);
             this.<UpdateResult>sendRequest((service, call) -> service.update(key, update, call), _ -> onWritten.run());
         }
     }
@@ -172,7 +173,7 @@ final class TimeChecker {
 
     private void readPresence(Key key, Consumer<Boolean> onResult) {
         if (random.nextInt(3) == 0) {
-            var update = new ConditionalSet(VALUE, ConditionalSet.Condition.IF_PRESENT, null, false);
+            var update = new ConditionalSet(VALUE, Condition.IF_PRESENT, null, false);
             this.<UpdateResult>sendRequest(
                     (service, call) -> service.update(key, update, call),
                     result -> onResult.accept(result.number() == 1));

@@ -5,30 +5,28 @@ import dev.tessaline.core.replication.KeyState;
 import dev.tessaline.core.replication.KeyUpdate;
 import dev.tessaline.core.replication.UpdateResult;
 import dev.tessaline.core.replication.UpdateTime;
-import java.util.Arrays;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.wire.Encodable;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * SET with NX, XX, IFEQ, GET or KEEPTTL. The number of the result is 1 if {@code value} was stored, and otherwise 0.
+ * SET with NX, XX, IFEQ, IFNE, GET or KEEPTTL. The number of the result is 1 if {@code value} was stored, and otherwise 0.
  *
  * @param newExpiry null keeps the expiry of the present value
  * @param returnsOldValue whether the result has the value that the key had, also if the condition fails
  */
 @SuppressWarnings("ArrayRecordComponent") // Instances are never compared, and nobody modifies the arrays.
 public record ConditionalSet(
-        byte[] value, Condition condition, @Nullable Expiry newExpiry, boolean returnsOldValue) implements KeyUpdate {
-    /** A predicate on the present value, which is null if the key has none. */
-    @FunctionalInterface
-    public interface Condition {
-        Condition ALWAYS = _ -> true;
-        Condition IF_ABSENT = value -> value == null;
-        Condition IF_PRESENT = value -> value != null;
-
-        static Condition ofEquality(byte[] expectedValue) {
-            return value -> Arrays.equals(value, expectedValue);
-        }
-
-        boolean isSatisfied(byte @Nullable [] presentValue);
+        byte[] value, Condition condition, @Nullable Expiry newExpiry, boolean returnsOldValue)
+        implements KeyUpdate, Encodable {
+    public static ConditionalSet decode(WireReader reader) {
+        return new ConditionalSet(
+                reader.readBytes(VersionedValue.MAX_VALUE_BYTES),
+                Condition.decode(reader),
+                reader.readNullable(Expiry::decode),
+                reader.readBoolean());
     }
 
     @Override
@@ -42,11 +40,19 @@ public record ConditionalSet(
 
     @Override
     public boolean needsValue() {
-        return returnsOldValue || !condition.equals(Condition.ALWAYS);
+        return returnsOldValue || condition.kind() != Condition.Kind.ALWAYS;
     }
 
     @Override
     public Expiry getExpiry() {
         return newExpiry == null ? Expiry.NONE : newExpiry;
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+        writer.writeBytes(value);
+        condition.encode(writer);
+        writer.writeNullable(newExpiry);
+        writer.writeBoolean(returnsOldValue);
     }
 }

@@ -7,7 +7,6 @@ import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.KeyState;
 import dev.tessaline.core.replication.UpdateResult;
 import dev.tessaline.core.replication.UpdateTime;
-import dev.tessaline.core.replication.command.ConditionalSet.Condition;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.TimeBounds;
@@ -126,7 +125,7 @@ class KeyUpdatesTest {
     }
 
     private static void assertError(UpdateResult result, String expectedMessage) {
-        assertThat(result.error()).isEqualTo(expectedMessage);
+        assertThat(result.error()).hasMessage(expectedMessage);
         assertThat(result.newState()).isNull();
     }
 }

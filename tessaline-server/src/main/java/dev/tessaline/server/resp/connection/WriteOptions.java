@@ -2,8 +2,8 @@ package dev.tessaline.server.resp.connection;
 
 import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.KeyRequest;
+import dev.tessaline.core.replication.command.Condition;
 import dev.tessaline.core.replication.command.ConditionalSet;
-import dev.tessaline.core.replication.command.ConditionalSet.Condition;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.resp.protocol.Arguments;
 import dev.tessaline.server.resp.protocol.CommandException;

@@ -1,0 +1,91 @@
+package dev.tessaline.core.update;
+
+import dev.tessaline.core.backup.KeyReplacement;
+import dev.tessaline.core.replication.KeyUpdate;
+import dev.tessaline.core.replication.RecordImport;
+import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.core.replication.ResetEventTime;
+import dev.tessaline.core.replication.RestoreReport;
+import dev.tessaline.core.replication.UpdateResult;
+import dev.tessaline.core.replication.command.Append;
+import dev.tessaline.core.replication.command.ConditionalSet;
+import dev.tessaline.core.replication.command.Delete;
+import dev.tessaline.core.replication.command.Increment;
+import dev.tessaline.core.wire.Encodable;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Encodes a {@link KeyUpdate} and its {@link UpdateResult}. Since feature level 5. Reading raises {@link
+ * WireFormatException} for malformed input.
+ *
+ * <pre>
+ * update  index of its format:1 arguments
+ * result  number:varint value? error?
+ * </pre>
+ */
+public final class KeyUpdateCodec {
+    /** The order is part of the wire format, so a new update goes at the end. */
+    private static final List<Format<?>> FORMATS = List.of(
+            new Format<>(RecordImport.class, RecordImport::decode),
+            new Format<>(KeyReplacement.class, KeyReplacement::decode),
+            new Format<>(RestoreReport.class, RestoreReport::decode),
+            new Format<>(ResetEventTime.class, _ -> ResetEventTime.INSTANCE),
+            new Format<>(Delete.class, Delete::decode),
+            new Format<>(ConditionalSet.class, ConditionalSet::decode),
+            new Format<>(Increment.class, Increment::decode),
+            new Format<>(Append.class, Append::decode));
+
+    private record Format<T extends KeyUpdate & Encodable>(Class<T> type, Function<WireReader, T> decoder) {}
+
+    private KeyUpdateCodec() {}
+
+    /** Returns false only for an update that a test has defined. */
+    public static boolean canWrite(KeyUpdate update) {
+        return findFormatIndex(update) >= 0;
+    }
+
+    public static void write(WireWriter writer, KeyUpdate update) {
+        int index = findFormatIndex(update);
+        if (index < 0) {
+            throw new IllegalArgumentException("update must have a wire format, got " + update.getClass());
+        }
+        writer.writeVarInt(index);
+        ((Encodable) update).encode(writer);
+    }
+
+    public static KeyUpdate read(WireReader reader) {
+        return reader.read(FORMATS.get(reader.readVarInt(FORMATS.size() - 1)).decoder());
+    }
+
+    /** Omits the new state, which concerns only the node that has run the update. */
+    public static void writeResult(WireWriter writer, UpdateResult result) {
+        byte[] value = result.value();
+        writer.writeVarLong(result.number());
+        writer.writeBoolean(value != null);
+        if (value != null) {
+            writer.writeBytes(value);
+        }
+        writer.writeNullable(result.error());
+    }
+
+    /** Returns a result without a new state, whether or not the key has changed. */
+    public static UpdateResult readResult(WireReader reader) {
+        return new UpdateResult(
+                null,
+                reader.readVarLong(),
+                reader.readNullable(WireReader::readBytes),
+                reader.readNullable(RequestException::decode));
+    }
+
+    private static int findFormatIndex(KeyUpdate update) {
+        for (int index = 0; index < FORMATS.size(); index++) {
+            if (FORMATS.get(index).type().isInstance(update)) {
+                return index;
+            }
+        }
+        return -1;
+    }
+}
