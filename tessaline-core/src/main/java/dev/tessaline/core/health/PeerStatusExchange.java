@@ -2,11 +2,11 @@ package dev.tessaline.core.health;
 
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.LocalProcess;
+import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.messaging.RpcMethod;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
-import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.wire.Empty;
 import dev.tessaline.core.wire.Encodable;
@@ -24,16 +24,19 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * Asks one peer per rack whether it votes, and measures the round trip. The rounds use TCP, as requests do and heartbeats do not,
- * so they find a member that is UP and yet unreachable, and one that is DOWN only because UDP is blocked. Confined to the control loop.
+ * Probes one peer per rack and the watched members, and writes the results to the {@link PeerTable}. The rounds use TCP,
+ * as requests do and heartbeats do not, so they find a member that is UP and yet unreachable, and one that is DOWN only
+ * because UDP is blocked. Confined to the control loop.
  */
 public final class PeerStatusExchange {
     static final RpcMethod<Empty, Reply> GET_STATUS = new RpcMethod<>(40, Lane.CONTROL, Empty::decode, Reply::decode);
 
     private static final Duration INTERVAL = Duration.ofSeconds(2);
+    private static final Duration SINGLE_PROBE_TIMEOUT = Duration.ofSeconds(1);
     private static final int MAX_DOWN_PEERS_PER_RACK = 3;
 
     /** A verdict outlasts a restart or a partition by a few seconds. */
@@ -43,10 +46,11 @@ public final class PeerStatusExchange {
     private final Rpc rpc;
     private final LocalProcess localProcess;
     private final ClusterView view;
-    private final Map<NodeId, PeerStatus> statuses = new TreeMap<>();
-    private List<PeerStatus> monitoredPeers = List.of();
+    private final PeerTable table;
+    private List<PeerRecord> monitoredPeers = List.of();
     private boolean viewChanged = true;
-    private long roundNumber;
+    private boolean monitoring;
+    private List<Member> downMembers = List.of();
 
     record Reply(boolean voting) implements Encodable {
         static Reply decode(WireReader reader) {
@@ -60,24 +64,33 @@ public final class PeerStatusExchange {
     }
 
     public PeerStatusExchange(
-            Environment environment, Rpc rpc, LocalProcess localProcess, ClusterView view, BooleanSupplier isVoting) {
+            Environment environment,
+            Rpc rpc,
+            LocalProcess localProcess,
+            ClusterView view,
+            PeerTable table,
+            BooleanSupplier isVoting) {
         this.environment = environment;
         this.rpc = rpc;
         this.localProcess = localProcess;
         this.view = view;
+        this.table = table;
         rpc.register(GET_STATUS, (_, _, reply) -> reply.accept(new Reply(isVoting.getAsBoolean())));
-        view.addListener(() -> {
-            viewChanged = true;
-            statuses.values().removeIf(status -> !isCurrent(status.member));
-        });
+        view.addListener(() -> viewChanged = true);
     }
 
-    public void start(LocalHealth health) {
+    /** Starts the rounds, which at first probe only the watched members. */
+    public void start() {
+        environment.loop().scheduleRepeatedly(INTERVAL, this::runRound);
+    }
+
+    /** Adds one peer per rack to the rounds, and reports their results to {@code health}. */
+    public void startMonitoring(LocalHealth health) {
         // One slow peer lengthens one round trip. Only a fault at this node lengthens the shortest.
         health.addOptionalMeasure(
                 Measure.ROUND_TRIP_MICROS,
                 () -> getRoundTrips().values().stream()
-                        .filter(roundTrip -> !roundTrip.equals(PeerStatus.TIMEOUT))
+                        .filter(roundTrip -> !roundTrip.equals(PeerRecord.TIMEOUT))
                         .mapToLong(TimeUnit.MICROSECONDS::convert)
                         .min());
         health.addCheck(this::findBlockedTcp);
@@ -89,30 +102,29 @@ public final class PeerStatusExchange {
                                         null,
                                         "at %s, %s".formatted(localName, cause),
                                         "allow UDP on the peer port between all nodes; until then no node can join, leave or finish a restart")));
-        environment.loop().scheduleRepeatedly(INTERVAL, this::runRound);
+        monitoring = true;
+        viewChanged = true;
     }
 
     /** Asks {@code peer} once, without the cost of a connection. */
     public void requestStatus(Member peer) {
-        callPeer(getStatus(peer), Lane.DATAGRAM, () -> {}, () -> {});
+        PeerRecord status = table.getRecord(peer);
+        rpc.call(
+                GET_STATUS.withLane(Lane.DATAGRAM),
+                peer.address(),
+                Empty.INSTANCE,
+                PeerRecord.TIMEOUT,
+                (stamp, reply) -> recordVoting(status, stamp, reply));
     }
 
-    /** Returns the peers that are known to vote on some range, and that are UP or answer over TCP. */
-    public List<Member> listVoters() {
-        return statuses.values().stream()
-                .filter(status -> status.voting && (view.isUp(status.member.id()) || isAnswering(status)))
-                .map(status -> status.member)
-                .toList();
-    }
-
-    /** Returns whether a peer that is DOWN answers over TCP, so that the verdicts do not show which members run. */
-    public boolean hasRefutedVerdict() {
-        return monitoredPeers.stream()
-                .anyMatch(status -> isAnswering(status) && status.downReplyCount > 0 && !view.isUp(status.member.id()));
+    /** Probes {@code peer} over TCP now, and runs {@code onDone} once the table has the result. */
+    public void probePeer(Member peer, Runnable onDone) {
+        callPeer(table.getRecord(peer), SINGLE_PROBE_TIMEOUT, _ -> onDone.run(), onDone);
     }
 
     public Optional<String> describeBlockedUdp() {
-        List<String> names = findNames(status -> isAnswering(status) && status.downReplyCount >= MIN_DOWN_REPLY_COUNT);
+        List<String> names =
+                findNames(status -> table.isAnswering(status) && status.downReplyCount >= MIN_DOWN_REPLY_COUNT);
         return names.isEmpty()
                 ? Optional.empty()
                 : Optional.of("TCP reaches %s, but the heartbeats over UDP are missing"
@@ -130,48 +142,68 @@ public final class PeerStatusExchange {
     private void runRound() {
         if (viewChanged) {
             viewChanged = false;
-            List<PeerStatus> previousPeers = monitoredPeers;
-            monitoredPeers = selectPeers();
+            List<PeerRecord> previousPeers = monitoredPeers;
+            monitoredPeers = monitoring ? selectPeers() : List.of();
             monitoredPeers.stream()
                     .filter(status -> !previousPeers.contains(status))
-                    .forEach(PeerStatus::clearRoundTrips);
+                    .forEach(PeerRecord::clearRoundTrips);
+            downMembers = view.getMembers().stream()
+                    .filter(member -> !member.state().isDeparted() && !view.isUp(member.id()))
+                    .toList();
         }
-        roundNumber++;
         monitoredPeers.forEach(this::measureRoundTrip);
+        downMembers.stream()
+                .filter(table::isWatched)
+                .map(table::getRecord)
+                .filter(status -> !monitoredPeers.contains(status))
+                .forEach(this::measureRoundTrip);
     }
 
-    private void measureRoundTrip(PeerStatus status) {
+    private void measureRoundTrip(PeerRecord status) {
         long startNanos = environment.clock().getTimeNanos();
         boolean up = view.isUp(status.member.id());
         if (!up) {
             status.clearRoundTrips();
         }
-        Runnable onReply = () -> {
-            status.addRoundTrip(Duration.ofNanos(environment.clock().getTimeNanos() - startNanos));
-            status.lastAnsweredRound = roundNumber;
-            status.downReplyCount = up ? 0 : status.downReplyCount + 1;
+        Consumer<ProcessStamp> onReply = stamp -> {
+            if (stamp.processId() == status.member.processId()) {
+                status.addRoundTrip(Duration.ofNanos(environment.clock().getTimeNanos() - startNanos));
+                status.downReplyCount = up ? 0 : status.downReplyCount + 1;
+            }
         };
-        callPeer(status, Lane.CONTROL, onReply, up ? () -> status.addRoundTrip(PeerStatus.TIMEOUT) : () -> {});
+        callPeer(status, PeerRecord.TIMEOUT, onReply, up ? () -> status.addRoundTrip(PeerRecord.TIMEOUT) : () -> {});
     }
 
-    private void callPeer(PeerStatus status, Lane lane, Runnable onReply, Runnable onTimeout) {
+    /** Any process of the member shows that it runs. Another node at its address is no better than a timeout. */
+    private void callPeer(PeerRecord status, Duration timeout, Consumer<ProcessStamp> onReply, Runnable onTimeout) {
+        long requestNanos = environment.clock().getTimeNanos();
         rpc.call(
-                GET_STATUS.withLane(lane),
+                GET_STATUS,
                 status.member.address(),
                 Empty.INSTANCE,
-                PeerStatus.TIMEOUT,
+                timeout,
                 (stamp, reply) -> {
-                    if (stamp.processId() == status.member.processId()) {
-                        // A process that votes does so until it ends or leaves, and replies can be reordered.
-                        status.voting |= reply.voting;
-                        onReply.run();
+                    if (stamp.nodeId().equals(status.member.id())) {
+                        table.recordReply(status);
+                    } else {
+                        table.recordTimeout(status, requestNanos);
                     }
+                    recordVoting(status, stamp, reply);
+                    onReply.accept(stamp);
                 },
-                onTimeout);
+                () -> {
+                    table.recordTimeout(status, requestNanos);
+                    onTimeout.run();
+                });
+    }
+
+    /** A process that votes does so until it ends or leaves, and replies can be reordered. */
+    private static void recordVoting(PeerRecord status, ProcessStamp stamp, Reply reply) {
+        status.voting |= reply.voting && stamp.processId() == status.member.processId();
     }
 
     /** Selects each rack's members that follow this node in id order, up to the first that is UP. So every member is some node's peer. */
-    private List<PeerStatus> selectPeers() {
+    private List<PeerRecord> selectPeers() {
         List<Member> members = view.getMembers();
         int localIndex = Collections.binarySearch(
                 members,
@@ -179,7 +211,7 @@ public final class PeerStatusExchange {
                 Comparator.comparing(Member::id));
         int[] downCounts = new int[Member.RACK_COUNT];
         BitSet completeRacks = new BitSet();
-        List<PeerStatus> peers = new ArrayList<>();
+        List<PeerRecord> peers = new ArrayList<>();
         for (int distance = 1;
                 distance < members.size() && completeRacks.cardinality() < Member.RACK_COUNT;
                 distance++) {
@@ -189,28 +221,13 @@ public final class PeerStatusExchange {
                     && !completeRacks.get(member.rack())
                     && (up || downCounts[member.rack()]++ < MAX_DOWN_PEERS_PER_RACK)) {
                 completeRacks.set(member.rack(), up);
-                peers.add(getStatus(member));
+                peers.add(table.getRecord(member));
             }
         }
         return peers;
     }
 
-    private PeerStatus getStatus(Member peer) {
-        return statuses.computeIfAbsent(peer.id(), _ -> new PeerStatus(peer));
-    }
-
-    private boolean isCurrent(Member peer) {
-        Member latest = view.getMember(peer.id());
-        return latest != null
-                && latest.processId() == peer.processId()
-                && !latest.state().isDeparted();
-    }
-
-    private boolean isAnswering(PeerStatus status) {
-        return status.lastAnsweredRound >= roundNumber - 1;
-    }
-
-    private List<String> findNames(Predicate<PeerStatus> condition) {
+    private List<String> findNames(Predicate<PeerRecord> condition) {
         return monitoredPeers.stream()
                 .filter(condition)
                 .map(status -> status.member.name())
@@ -220,7 +237,7 @@ public final class PeerStatusExchange {
 
     private Optional<Problem> findBlockedTcp(String localName) {
         List<String> silentNames = findNames(status -> status.isSilent() && view.isUp(status.member.id()));
-        boolean localFault = silentNames.size() > 1 && monitoredPeers.stream().noneMatch(this::isAnswering);
+        boolean localFault = silentNames.size() > 1 && monitoredPeers.stream().noneMatch(table::isAnswering);
         return silentNames.stream()
                 .findFirst()
                 .map(firstName -> new Problem(

@@ -2,6 +2,7 @@ package dev.tessaline.core.node;
 
 import dev.tessaline.core.backup.BackupService;
 import dev.tessaline.core.health.LocalHealth;
+import dev.tessaline.core.health.PeerTable;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.node.admin.HealthMonitor;
@@ -91,6 +92,10 @@ public final class Node {
 
     public RequestHealth getRequestHealth() {
         return services.getRequestHealth();
+    }
+
+    public PeerTable getPeers() {
+        return services.getPeers();
     }
 
     public LocalHealth getHealth() {

@@ -1,5 +1,6 @@
 package dev.tessaline.core.readiness;
 
+import dev.tessaline.core.health.PeerTable;
 import dev.tessaline.core.messaging.Sender;
 import dev.tessaline.core.readiness.ReadinessMessages.Flag;
 import dev.tessaline.core.ring.Member;
@@ -23,14 +24,15 @@ final class ReachabilityCheck {
     private static final int CLUSTER_START_SAMPLE_SIZE = 16;
 
     private final PeerCaller caller;
-    private final ProcessSet confirmedPeers = new ProcessSet();
+    private final PeerTable peerTable;
     private final ProcessSet connectingPeers = new ProcessSet();
     private final ProcessSet earlierPeers = new ProcessSet();
     private boolean started;
     private int newPeerCount;
     private int earlierPeerCount;
 
-    ReachabilityCheck(PeerCaller caller) {
+    ReachabilityCheck(PeerCaller caller, PeerTable peerTable) {
+        this.peerTable = peerTable;
         this.caller = caller;
         caller.rpc().register(ReadinessMessages.PING_BACK, this::handlePingBack);
         caller.rpc().register(ReadinessMessages.DATAGRAM_PING, (_, request, reply) -> reply.accept(request));
@@ -49,7 +51,7 @@ final class ReachabilityCheck {
             return List.of();
         }
         return caller.listUpPeers().stream()
-                .filter(peer -> !confirmedPeers.contains(peer))
+                .filter(peer -> !peerTable.wasReachedBy(peer.id()))
                 .toList();
     }
 
@@ -71,14 +73,14 @@ final class ReachabilityCheck {
     }
 
     private void handleConfirmation(Member peer) {
-        if (!confirmedPeers.contains(peer)) {
+        if (!peerTable.wasReachedBy(peer.id())) {
             if (earlierPeers.contains(peer)) {
                 earlierPeerCount++;
             } else {
                 newPeerCount++;
             }
         }
-        confirmedPeers.add(peer);
+        peerTable.recordReachedBy(peer);
     }
 
     private void handlePingBack(Sender sender, Flag overConnection, Consumer<Flag> reply) {

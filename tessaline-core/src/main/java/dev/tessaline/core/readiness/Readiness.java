@@ -1,6 +1,7 @@
 package dev.tessaline.core.readiness;
 
 import dev.tessaline.core.health.PeerStatusExchange;
+import dev.tessaline.core.health.PeerTable;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
@@ -47,12 +48,13 @@ public final class Readiness {
             LocalProcess localProcess,
             ClusterView view,
             PublishedRanges localRanges,
+            PeerTable peerTable,
             PeerStatusExchange peerStatus) {
         PeerCaller caller = new PeerCaller(rpc, view, localProcess, environment.random());
         this.environment = environment;
         this.view = view;
-        this.reachability = new ReachabilityCheck(caller);
-        this.voters = new VoterTracker(caller, localRanges, peerStatus);
+        this.reachability = new ReachabilityCheck(caller, peerTable);
+        this.voters = new VoterTracker(caller, localRanges, peerTable, peerStatus);
         this.peerStatus = peerStatus;
         this.nameCheck = new AdvertisedNameCheck(environment, caller);
         addStartCondition(nameCheck::isFinished, "the advertised host name does not lead to this process yet");

@@ -1,5 +1,6 @@
 package dev.tessaline.core.readiness;
 
+import dev.tessaline.core.health.PeerTable;
 import dev.tessaline.core.liveness.MembershipService;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.MemberPoll;
@@ -18,10 +19,8 @@ import dev.tessaline.core.ring.TokenMap;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.wire.Empty;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -56,7 +55,7 @@ public final class SlotReporter implements SlotReports {
     private final Readiness readiness;
     private final LoadSampler sampler;
     private final PeerSelector peerSelector;
-    private final Map<NodeId, Integer> missedPollCounts = new HashMap<>();
+    private final PeerTable peerTable;
     private ShareController controller = new ShareController(false);
     private LoadSample sample = LoadSample.NONE;
     private TokenMap tokenMap = TokenMap.EMPTY;
@@ -76,6 +75,7 @@ public final class SlotReporter implements SlotReports {
             LocalProcess localProcess,
             MembershipService membership,
             PublishedRanges localRanges,
+            PeerTable peerTable,
             Readiness readiness,
             LoadSampler sampler) {
         this.environment = environment;
@@ -84,6 +84,7 @@ public final class SlotReporter implements SlotReports {
         this.localProcess = localProcess;
         this.membership = membership;
         this.localRanges = localRanges;
+        this.peerTable = peerTable;
         this.readiness = readiness;
         this.sampler = sampler;
         this.peerSelector = new PeerSelector(localProcess, membership, localRanges, environment.random());
@@ -140,7 +141,7 @@ public final class SlotReporter implements SlotReports {
 
     @Override
     public int getMissedPollCount(NodeId id) {
-        return missedPollCounts.getOrDefault(id, 0);
+        return peerTable.getMissedPollCount(id);
     }
 
     private void scheduleSample() {
@@ -163,7 +164,7 @@ public final class SlotReporter implements SlotReports {
         remainingPollCount = active ? POLLS_AFTER_LOAD : Math.max(0, remainingPollCount - 1);
         Set<Member> peers = remainingPollCount > 0 && acceptsLoad ? peerSelector.selectPeers(disconnected) : Set.of();
         if (peers.isEmpty()) {
-            missedPollCounts.clear();
+            peerTable.recordLoadPoll(Set.of());
             scheduleSample();
         } else if (sample.hasFailedRounds() || disconnected) {
             paddedLoadPoll.collectResponses(
@@ -195,10 +196,9 @@ public final class SlotReporter implements SlotReports {
                         ? 0
                         : TimeUnit.MICROSECONDS.convert(responses.getFirst().getRoundTrip()),
                 responses.stream().map(MemberPoll.Response::reply).toList());
-        Set<NodeId> silentPeers = peers.stream().map(Member::id).collect(Collectors.toCollection(HashSet::new));
-        responses.forEach(response -> silentPeers.remove(response.member().id()));
-        missedPollCounts.keySet().retainAll(silentPeers);
-        silentPeers.forEach(id -> missedPollCounts.merge(id, 1, Integer::sum));
+        Set<Member> silentPeers = new LinkedHashSet<>(peers);
+        responses.forEach(response -> silentPeers.remove(response.member()));
+        peerTable.recordLoadPoll(silentPeers);
         int previousShare = controller.getShare();
         if (fitness == Fitness.DISCONNECTED && !disconnected) {
             // An idle node notices a cut only from the verdicts, which then say nothing about the time before it.

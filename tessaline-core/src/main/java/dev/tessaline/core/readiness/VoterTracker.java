@@ -1,6 +1,7 @@
 package dev.tessaline.core.readiness;
 
 import dev.tessaline.core.health.PeerStatusExchange;
+import dev.tessaline.core.health.PeerTable;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
@@ -11,7 +12,8 @@ import java.util.stream.Stream;
 /**
  * Knows which racks have a reachable node that votes on any range. With fewer than two, no key has a quorum. Confined to the control loop.
  */
-record VoterTracker(PeerCaller caller, PublishedRanges localRanges, PeerStatusExchange peerStatus) {
+record VoterTracker(
+        PeerCaller caller, PublishedRanges localRanges, PeerTable peerTable, PeerStatusExchange peerStatus) {
     /** One more than needed, so that a rack still counts at the moment when one of its voters stops. */
     private static final int KNOWN_VOTERS_PER_RACK = 2;
 
@@ -19,7 +21,7 @@ record VoterTracker(PeerCaller caller, PublishedRanges localRanges, PeerStatusEx
         Member local = localRanges.getVotingRanges().isEmpty()
                 ? null
                 : caller.view().getMember(caller.localProcess().getNodeId());
-        return Stream.concat(Stream.ofNullable(local), peerStatus.listVoters().stream())
+        return Stream.concat(Stream.ofNullable(local), peerTable.listVoters().stream())
                         .map(Member::rack)
                         .distinct()
                         .count()
@@ -37,7 +39,7 @@ record VoterTracker(PeerCaller caller, PublishedRanges localRanges, PeerStatusEx
     }
 
     private List<Member> selectPeersToAsk(int rack) {
-        List<NodeId> voterIds = peerStatus.listVoters().stream()
+        List<NodeId> voterIds = peerTable.listVoters().stream()
                 .filter(voter -> voter.rack() == rack)
                 .map(Member::id)
                 .toList();

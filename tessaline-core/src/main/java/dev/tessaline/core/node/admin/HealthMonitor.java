@@ -57,7 +57,7 @@ public final class HealthMonitor {
      */
     public void start(LongSupplier streamedBytes) {
         keyCountEstimator.start(services.getHealth());
-        services.getPeerStatus().start(services.getHealth());
+        services.getPeerStatus().startMonitoring(services.getHealth());
         MoveProgressTracker progress = new MoveProgressTracker(services.getHealth());
         Runnable sampleProgress = () -> progress.addSample(new MoveProgressTracker.Sample(
                 context.getTimeNanos(), findRemainingRanges().getRingFraction(), streamedBytes.getAsLong()));

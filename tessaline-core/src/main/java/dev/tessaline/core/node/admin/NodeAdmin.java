@@ -7,7 +7,6 @@ import dev.tessaline.core.node.context.NodeServices;
 import dev.tessaline.core.node.discovery.ClusterCreation;
 import dev.tessaline.core.node.lifecycle.NameConflictResolver;
 import dev.tessaline.core.node.lifecycle.NodeLifecycle;
-import dev.tessaline.core.node.lifecycle.RemovalProbe;
 import dev.tessaline.core.node.status.Availability;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.node.status.ConfirmationOutcome;
@@ -162,9 +161,9 @@ public final class NodeAdmin {
             removingIds.remove(member.id());
             onDurable.onComplete(failure);
         };
-        RemovalProbe.probeMember(context, member, answered -> {
+        services.getPeerStatus().probePeer(member, () -> {
             try {
-                if (answered || membership.isUp(member.id())) {
+                if (!services.getPeers().isUnreachable(member.id())) {
                     throw createRunningMemberRefusal(name, member);
                 }
                 checkRackRemains(member);

@@ -183,7 +183,7 @@ final class StatusCollector {
                 peersByMember.put(member, List.copyOf(peers));
             }
         }
-        Lane lane = services.getPeerStatus().hasRefutedVerdict() ? Lane.CONTROL : Lane.DATAGRAM;
+        Lane lane = services.getPeers().hasRefutedVerdict() ? Lane.CONTROL : Lane.DATAGRAM;
         verifier.findFaults(
                 peersByMember,
                 lane,
@@ -217,7 +217,7 @@ final class StatusCollector {
     private void collectHealth(List<Member> members, Consumer<Map<NodeId, HealthReply>> onComplete) {
         boolean countRecent = context.getTimeNanos() - lastPollNanos < MAX_KEY_COUNT_AGE.toNanos();
         HealthRequest request = new HealthRequest(countRecent ? polledKeyCount : HealthRequest.UNKNOWN_COUNT);
-        boolean overTcp = services.getPeerStatus().hasRefutedVerdict();
+        boolean overTcp = services.getPeers().hasRefutedVerdict();
         collectReplies(
                 overTcp ? context.createPoll(NodeMessages.GET_HEALTH.withLane(Lane.CONTROL), POLL_TIMEOUT) : healthPoll,
                 members.stream()

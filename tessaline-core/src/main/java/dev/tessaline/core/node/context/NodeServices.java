@@ -5,6 +5,7 @@ import dev.tessaline.core.backup.KeyReplacer;
 import dev.tessaline.core.health.LocalHealth;
 import dev.tessaline.core.health.Measure;
 import dev.tessaline.core.health.PeerStatusExchange;
+import dev.tessaline.core.health.PeerTable;
 import dev.tessaline.core.health.ReplicaProbe;
 import dev.tessaline.core.liveness.MembershipService;
 import dev.tessaline.core.node.identity.RecordOrigin;
@@ -44,6 +45,7 @@ public final class NodeServices {
     private final ClusterTimeService clusterTime;
     private final RepairService repair;
     private final OwnershipService ownership;
+    private final PeerTable peers;
     private final PeerStatusExchange peerStatus;
     private final ReplicaProbe replicaProbe;
     private final Readiness readiness;
@@ -64,6 +66,7 @@ public final class NodeServices {
                 () -> context.localProcess().getSupportedLevel().getNumber());
         membership = new MembershipService(
                 settings.membership(), environment, control.transport(), control.dispatcher(), context.metadata());
+        peers = new PeerTable(environment.clock(), membership, membership::isIsolated);
         clusterTime = new ClusterTimeService(
                 environment, context.rpc(), context.localProcess(), membership, context.metadata(), health);
         repair = new RepairService(
@@ -94,6 +97,7 @@ public final class NodeServices {
                 context.rpc(),
                 context.localProcess(),
                 membership,
+                peers,
                 () -> !publishedRanges.getVotingRanges().isEmpty());
         LoopContext probedLoop = dataLoops.getFirst();
         replicaProbe = new ReplicaProbe(
@@ -109,7 +113,7 @@ public final class NodeServices {
                                 .advanceChangeCursor(
                                         failure -> environment.loop().execute(() -> completion.onComplete(failure))))));
         readiness = new Readiness(
-                environment, context.rpc(), context.localProcess(), membership, publishedRanges, peerStatus);
+                environment, context.rpc(), context.localProcess(), membership, publishedRanges, peers, peerStatus);
         readiness.addStartCondition(context.metadata()::isDiskWritable, "the disk refuses writes; free disk space");
         readiness.addStartCondition(ownership::isCaughtUp, "catching up or joining; see /status");
         readiness.addStartCondition(
@@ -124,6 +128,7 @@ public final class NodeServices {
                 context.localProcess(),
                 membership,
                 publishedRanges,
+                peers,
                 readiness,
                 loadSampler);
         coordinators =
@@ -171,6 +176,7 @@ public final class NodeServices {
                 salvagedRanges,
                 clusterTime.getBootClockCheck(),
                 () -> repair.persistBounds(onDurable));
+        peerStatus.start();
         readiness.start(local);
         recordOrigin.startLabelling();
     }
@@ -205,6 +211,10 @@ public final class NodeServices {
 
     public OwnershipService getOwnership() {
         return ownership;
+    }
+
+    public PeerTable getPeers() {
+        return peers;
     }
 
     public PeerStatusExchange getPeerStatus() {

@@ -80,7 +80,7 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
                 identity, context.localProcess().createStamp().durablePosition(), disk, context.getLog());
         this.join = new ClusterJoin(context, listener, this);
         this.predecessorCheck = new PredecessorCheck(context, peerProgress, membership);
-        this.replacement = new NodeReplacement(context, membership, services.getPublishedRanges(), statusSource);
+        this.replacement = new NodeReplacement(context, services, statusSource);
         services.getHealth().addCheck(replacement::findBlockedReplacement);
     }
 

@@ -6,6 +6,7 @@ import dev.tessaline.core.liveness.MembershipService;
 import dev.tessaline.core.messaging.Sender;
 import dev.tessaline.core.node.context.ControlContext;
 import dev.tessaline.core.node.context.NodeMessages;
+import dev.tessaline.core.node.context.NodeServices;
 import dev.tessaline.core.node.discovery.JoinTokens;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
@@ -38,6 +39,7 @@ final class NodeReplacement {
     private static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(60);
 
     private final ControlContext context;
+    private final NodeServices services;
     private final MembershipService membership;
     private final Consumer<Consumer<ClusterStatus>> statusSource;
     private final PublishedRanges publishedRanges;
@@ -56,14 +58,11 @@ final class NodeReplacement {
     private boolean publishingLeave;
 
     /** @param statusSource passes the result of a new status poll to its argument */
-    NodeReplacement(
-            ControlContext context,
-            MembershipService membership,
-            PublishedRanges publishedRanges,
-            Consumer<Consumer<ClusterStatus>> statusSource) {
-        this.publishedRanges = publishedRanges;
+    NodeReplacement(ControlContext context, NodeServices services, Consumer<Consumer<ClusterStatus>> statusSource) {
+        this.services = services;
+        this.publishedRanges = services.getPublishedRanges();
         this.context = context;
-        this.membership = membership;
+        this.membership = services.getMembership();
         this.statusSource = statusSource;
     }
 
@@ -202,8 +201,8 @@ final class NodeReplacement {
 
     /** A removal discards a copy for good, so both sources of the rebuild must vote. A node that is merely UP may have no data. */
     private void removeIfDispensable(Member predecessor, Runnable onDone) {
-        RemovalProbe.probeMember(context, predecessor, answered -> {
-            if (answered) {
+        services.getPeerStatus().probePeer(predecessor, () -> {
+            if (!services.getPeers().isUnreachable(predecessor.id())) {
                 onDone.run();
                 return;
             }

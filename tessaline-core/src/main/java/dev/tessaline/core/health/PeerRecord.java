@@ -6,25 +6,38 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** What a {@link PeerStatusExchange} knows about one process of a peer. Not thread-safe. */
-final class PeerStatus {
+/** The row of one peer process in the {@link PeerTable}. Times are monotonic, and null without an observation. */
+final class PeerRecord {
     static final Duration TIMEOUT = Duration.ofSeconds(5);
+
     private static final int SAMPLE_COUNT = 5;
 
     final Member member;
     boolean voting;
+    boolean reachesLocalProcess;
+    int missedPollCount;
 
-    /** The number of the latest round that the peer has answered over TCP. */
-    long lastAnsweredRound = Long.MIN_VALUE;
-
-    /** The successive rounds that the peer has answered while it was DOWN. */
+    /** The successive TCP probes that the peer has answered while it was DOWN. */
     int downReplyCount;
 
-    /** The latest round trips. An unanswered request counts as {@link #TIMEOUT}. */
-    private final Deque<Duration> roundTrips = new ArrayDeque<>();
+    @Nullable
+    Long lastReplyNanos;
 
-    PeerStatus(Member member) {
+    @Nullable
+    Long downSinceNanos;
+
+    /** The period, within the present DOWN verdict, in which every TCP probe has timed out. */
+    @Nullable
+    Outage outage;
+
+    /** The latest round trips. An unanswered request counts as {@link #TIMEOUT}. */
+    private final Deque<Duration> roundTrips = new ArrayDeque<>(0);
+
+    record Outage(long startNanos, long lastTimeoutNanos) {}
+
+    PeerRecord(Member member) {
         this.member = member;
     }
 
