@@ -4,6 +4,7 @@ import dev.tessaline.bench.audit.AuditCommand;
 import dev.tessaline.bench.backup.BackupBenchCommand;
 import dev.tessaline.bench.colddata.ColdDataCommand;
 import dev.tessaline.bench.compare.CompareCommand;
+import dev.tessaline.bench.compare.RatesCommand;
 import dev.tessaline.bench.jmh.MicrobenchmarkCommand;
 import dev.tessaline.bench.load.Workload;
 import dev.tessaline.bench.load.WorkloadOptions;
@@ -41,6 +42,7 @@ import picocli.CommandLine.Option;
             FleetCommand.class,
             MergeCommand.class,
             CompareCommand.class,
+            RatesCommand.class,
             ColdDataCommand.class,
             CatchUpCommand.class,
             StreamingCommand.class,

@@ -43,6 +43,10 @@ public record LoadSettings(
                 threadCount, new SplittableRandom().nextLong(), Duration.ofSeconds(1), null, LoadSettings::printPhase);
     }
 
+    public LoadSettings withFlushInterval(Duration newFlushInterval) {
+        return new LoadSettings(threadCount, seed, timelineInterval, historyListener, phaseListener, newFlushInterval);
+    }
+
     public static void printPhase(PhaseResult phase) {
         System.out.println(phase.formatLine());
     }

@@ -66,6 +66,24 @@ public record Workload(
         return new Workload(keyCount, 1.0 / 3, 0, 0.99, 512, 0.3, 1, 0, 1, 0, 16_384, 0, 0, 0);
     }
 
+    public Workload withMgetFraction(double newMgetFraction) {
+        return new Workload(
+                keyCount,
+                writeFraction,
+                deleteFraction,
+                zipfExponent,
+                valueSizeBytes,
+                valueSizeSigma,
+                keysPerRead,
+                hotKeyFraction,
+                hotKeyCount,
+                coldKeyCount,
+                coldValueSizeBytes,
+                unconfirmedReadFraction,
+                firstKeyNumber,
+                newMgetFraction);
+    }
+
     public int getTotalKeyCount() {
         return keyCount + coldKeyCount;
     }

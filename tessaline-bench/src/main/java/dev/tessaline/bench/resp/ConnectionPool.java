@@ -47,7 +47,7 @@ final class ConnectionPool {
         } else if (connections.stream().noneMatch(RespConnection::isReady)) {
             failWaitingRequests();
         }
-        if (connections.size() > 1) {
+        if (connections.size() > 1 && isPipelined()) {
             // Replies are ordered, so a request behind a slow one would be slow too, and constrain the history less.
             connections.forEach(connection -> sendWaitingRequests(connection, 1));
         }
@@ -68,9 +68,14 @@ final class ConnectionPool {
 
     private void openMissingConnections() {
         while (connections.size() < settings.connectionsPerThread()
-                && countUnusedConnections() < waitingRequests.size()) {
+                && (!isPipelined() || countUnusedConnections() < waitingRequests.size())) {
             connections.add(RespConnection.open(loop, address, settings, this::flush));
         }
+    }
+
+    /** Unpipelined connections stand for separate clients, so all of them are opened, and used in turn. */
+    private boolean isPipelined() {
+        return settings.pipelineDepth() > 1;
     }
 
     private long countUnusedConnections() {
