@@ -7,7 +7,9 @@ import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.simulator.client.Workload;
 import dev.tessaline.simulator.client.WorkloadSettings;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.disk.SimulatedDisk;
 import dev.tessaline.simulator.environment.NetworkRule;
+import dev.tessaline.simulator.node.ClusterSettings;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -72,6 +74,20 @@ class StreamingScenariosTest {
         cluster.runFor(Duration.ofSeconds(10));
 
         assertThat(bulkMessages.getMatchCount()).isZero();
+    }
+
+    @Test
+    void aRebuildReadsFromBothOtherRacks() {
+        SimulatedCluster grouped = SimulatedCluster.create(1, 6, ClusterSettings.DEFAULT.withTokenCount(80));
+        IntStream.range(0, COLD_KEY_COUNT).forEach(index -> grouped.set("b1", "cold" + index));
+        grouped.runFor(Duration.ofSeconds(5));
+
+        grouped.getNode("a1").restartWithDisk(SimulatedDisk::wipe);
+        grouped.awaitSettled();
+
+        long bytesOfRackB = grouped.getNode("b1").getHost().getMetrics().getCount("streaming_sent_bytes");
+        long bytesOfRackC = grouped.getNode("c1").getHost().getMetrics().getCount("streaming_sent_bytes");
+        assertThat((double) bytesOfRackB / (bytesOfRackB + bytesOfRackC)).isBetween(0.25, 0.75);
     }
 
     private static long countReceivedRecords(List<SimulatedNode> nodes) {

@@ -31,6 +31,8 @@ import java.util.Optional;
  * and then merges a snapshot from each. Every acknowledged write is on two racks, so it is in one of the snapshots.
  */
 final class Takeover implements RangeProcedure {
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
     private final OwnershipContext context;
     private final OwnerLocator locator;
     private final SnapshotPuller puller;
@@ -118,8 +120,9 @@ final class Takeover implements RangeProcedure {
             // An old copy may hold values whose tombstones were purged. It was kept until now in case of a recovery.
             discarder.discardCopy(range);
         } else {
-            // The first source sends nearly all bytes, so the ranges alternate between the two racks.
-            boolean reversed = (range.getTokens().last() & 1) == 0;
+            // The first source sends nearly all bytes, so each rack is first for about half of the ranges. The choice
+            // needs a hash, because every token of a token set is odd.
+            boolean reversed = range.getTokens().last() * HASH_MULTIPLIER < 0;
             work.takeover = new Merging(
                     recording.claim(), reversed ? progress.witnesses().reversed() : progress.witnesses());
         }
