@@ -17,6 +17,9 @@ public final class LivenessChecker {
     /** What several transfers and comparisons of one small record are charged. */
     private static final int THROTTLED_BYTES_PER_RECORD = 1000;
 
+    /** What a catch-up is charged for the header of one change in the log of a peer, with its extension. */
+    private static final int THROTTLED_BYTES_PER_CHANGE = 200;
+
     private static final Condition TOKEN_MAP =
             new Condition(Check.P5_TOKEN_MAP_AGREEMENT, MembershipConditions::findTokenMapDisagreement);
     private static final List<Condition> SETTLED = List.of(
@@ -81,12 +84,13 @@ public final class LivenessChecker {
 
     /** Returns the time that the streaming throttle alone may impose. It is zero unless the rate is very low. */
     private Duration estimateStreamingDuration() {
-        long recordCount = nodes.getActiveNodes().stream()
-                .mapToLong(node -> node.getDisk().getImage().getRecords().size())
+        long byteCount = nodes.getActiveNodes().stream()
+                .map(node -> node.getDisk().getImage())
+                .mapToLong(image -> (long) image.getRecords().size() * THROTTLED_BYTES_PER_RECORD
+                        + (long) image.countLoggedChanges() * THROTTLED_BYTES_PER_CHANGE)
                 .sum();
-        return Duration.ofSeconds(recordCount
-                * THROTTLED_BYTES_PER_RECORD
-                / nodes.getSettings().protocol().repair().streaming().bytesPerSecond());
+        return Duration.ofSeconds(
+                byteCount / nodes.getSettings().protocol().repair().streaming().bytesPerSecond());
     }
 
     private void awaitConditions(List<Condition> conditions, Duration timeout) {

@@ -103,4 +103,8 @@ final class ChangeLog {
         }
         return new ChangePage(changes, getCursor(), true);
     }
+
+    int countChanges() {
+        return changesByPosition.size();
+    }
 }

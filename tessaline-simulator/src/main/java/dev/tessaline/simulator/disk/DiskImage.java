@@ -66,6 +66,10 @@ public final class DiskImage {
         return changeLog.getCursor().position();
     }
 
+    public int countLoggedChanges() {
+        return changeLog.countChanges();
+    }
+
     ChangeLog getChangeLog() {
         return changeLog;
     }

@@ -68,6 +68,7 @@ final class FaultSchedule implements NodeObserver {
         context.cluster.getNetwork().setConditions(NetworkConditions.RELIABLE);
         operator.superviseCluster();
         diskOperator.superviseDisks();
+        context.cluster.runUntil("the results of all commands", () -> !operator.hasPendingCommand());
     }
 
     DiskDamage getDiskDamage() {

@@ -5,6 +5,7 @@ import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.TokenSetAllocator;
 import dev.tessaline.core.ring.TokenSets;
+import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
@@ -24,6 +25,7 @@ final class SimulatedOperator {
 
     private final FaultContext context;
     private final NodeRegistry nodes;
+    private final List<PendingCommand> pendingCommands = new ArrayList<>();
     private final DamageLimit limit;
     private final NetworkFaults networkFaults;
     /** The nodes that were ever asked to leave, or chosen for removal. */
@@ -93,7 +95,7 @@ final class SimulatedOperator {
     }
 
     boolean startLeave(SimulatedNode node) {
-        return runDepartureCommand(node, "leave", admin -> admin.startLeave(_ -> {}));
+        return runDepartureCommand(node, "leave", admin -> admin.startLeave(trackCommand(node)));
     }
 
     /** Unlike the command line, this does not wait for other racks or for nodes that are DOWN. */
@@ -106,9 +108,25 @@ final class SimulatedOperator {
         List<SimulatedNode> movingNodes = nodes.getRunningMembers().stream()
                 .filter(node -> node.getMember().state() != NodeState.NORMAL)
                 .toList();
-        return !movingNodes.isEmpty()
-                && runDepartureCommand(
-                        context.random.drawElement(movingNodes), "cancel", admin -> admin.cancelMove(_ -> {}));
+        if (movingNodes.isEmpty()) {
+            return false;
+        }
+        SimulatedNode node = context.random.drawElement(movingNodes);
+        return runDepartureCommand(node, "cancel", admin -> admin.cancelMove(trackCommand(node)));
+    }
+
+    /** Returns whether a running process has accepted a command that its member state does not show yet. */
+    boolean hasPendingCommand() {
+        return pendingCommands.stream()
+                .anyMatch(command -> command.node.isRunning() && command.node.getProcessId() == command.processId);
+    }
+
+    private record PendingCommand(SimulatedNode node, long processId) {}
+
+    private Completion trackCommand(SimulatedNode node) {
+        var command = new PendingCommand(node, node.getProcessId());
+        pendingCommands.add(command);
+        return _ -> pendingCommands.remove(command);
     }
 
     boolean removeDeadNode(SimulatedNode node) {
@@ -244,9 +262,12 @@ final class SimulatedOperator {
     }
 
     private boolean runDepartureCommand(SimulatedNode node, String description, FaultContext.AdminCall call) {
+        int pendingCount = pendingCommands.size();
         boolean accepted = context.tryCommand(node, description, call);
         if (accepted) {
             departingNodes.add(node);
+        } else {
+            pendingCommands.subList(pendingCount, pendingCommands.size()).clear();
         }
         return accepted;
     }
