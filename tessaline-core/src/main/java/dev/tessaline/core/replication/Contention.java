@@ -139,6 +139,10 @@ final class Contention {
                 MAX_OVERTAKING_LEAD_MICROS, 2 * Math.max(overtakingLeadMicros, (nowNanos - prepareStartNanos) / 1000));
     }
 
+    boolean hasLost() {
+        return lossCount > 0;
+    }
+
     void recordLoss() {
         statistics.conflicts.increment();
         lossCount++;

@@ -11,6 +11,7 @@ import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.ClusterClock;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * Runs client requests against the replicas of their keys. Any node coordinates any key. Confined to one data loop.
@@ -32,13 +33,15 @@ public final class Coordinator implements KeyValueService {
     private final ClusterClock clusterClock;
     private final Operation.Context operations;
     private final KeyQueue queue;
+    private final ForwardServer forwardServer;
 
     public Coordinator(
             ReplicationContext context,
             Environment environment,
             Transport transport,
             MessageDispatcher dispatcher,
-            Replica localReplica) {
+            Replica localReplica,
+            UpdateCodec updateCodec) {
         long timeoutNanos = context.settings().requestTimeout().toNanos();
         storeNanos = timeoutNanos / STORE_TIME_DIVISOR;
         maxQueryNanos = timeoutNanos - storeNanos;
@@ -47,6 +50,8 @@ public final class Coordinator implements KeyValueService {
         var rounds = new RoundTable(context, environment, transport, dispatcher, localReplica);
         var timeAdmission = new TimeAdmission(clusterClock, environment, context.settings());
 
+        var codec = new ForwardCodec(updateCodec);
+        forwardServer = new ForwardServer(context, environment, dispatcher, this, codec);
         operations = new Operation.Context(
                 rounds,
                 timeAdmission,
@@ -58,8 +63,20 @@ public final class Coordinator implements KeyValueService {
                                 "Acknowledged reports that were older than the record of their key."),
                 new QueryResult(),
                 new Contention.Statistics(environment, context.settings()),
-                new ReservationReader(this));
+                new ReservationReader(this),
+                new Forwarder(context, environment, transport, dispatcher, rounds, codec));
         queue = new KeyQueue(operations, environment.random().nextLong(), timeoutNanos);
+    }
+
+    /** Lets {@code coordinators}, which are those of all data loops of a member, run batches that others forward. */
+    public static void acceptForwardedBatches(List<Coordinator> coordinators) {
+        List<ForwardServer> servers = coordinators.stream()
+                .map(coordinator -> coordinator.forwardServer)
+                .toList();
+        for (Coordinator coordinator : coordinators) {
+            coordinator.forwardServer.start(servers);
+            coordinator.operations.forwarder().setHomeTokens(coordinator.forwardServer::isServerOf);
+        }
     }
 
     @Override

@@ -160,6 +160,11 @@ public abstract class KeyRequest {
         return new Expiry(expiryMillis, expiryRelative);
     }
 
+    /** A job's update decides its retries by the state that it has met, which only the coordinator that runs it sees. */
+    boolean isForwardable() {
+        return getRequestId() == null;
+    }
+
     /** See {@link ClientCall#canPostponeDeadline}. */
     boolean canPostponeDeadline() {
         return true;

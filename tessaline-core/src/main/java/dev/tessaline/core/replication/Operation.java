@@ -24,7 +24,8 @@ abstract class Operation {
             Metrics.Counter ignoredReports,
             QueryResult queryResult,
             Contention.Statistics contention,
-            ReservationReader reservations) {}
+            ReservationReader reservations,
+            Forwarder forwarder) {}
 
     final Context context;
     final RoundTable rounds;

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Any round that misses its votes leads back to the query. Replicas merge such a store all the same, and another
  * proposal may adopt it, so {@link StoredAttempts} decides whether the requests have taken effect already.
+ *
+ * <p>Before its first store, a batch on a contended key goes to the {@link Forwarder} instead of preparing.
  */
 final class ProposalOperation extends Operation {
     private final Operation predecessor;
@@ -47,6 +49,7 @@ final class ProposalOperation extends Operation {
     private boolean querySettled;
 
     private boolean reportAccepted;
+    private boolean forwardable = true;
 
     /** The results that the requests get if the running store succeeds. */
     private @Nullable Evaluation outcome;
@@ -109,6 +112,9 @@ final class ProposalOperation extends Operation {
             batch.failBeforeStore();
             return;
         }
+        if (shouldForward(result) && context.forwarder().tryForward(this)) {
+            return;
+        }
         boolean accepting = result.hasPartialProposal() && !context.versions().isOwnBallot(result.getPromise());
         Duration delay = (open ? !context.versions().isOwnBallot(highestPromise) : accepting)
                 ? contention.getYieldDelay(highestPromise, open, rounds, getQueryDeadlineNanos())
@@ -118,6 +124,24 @@ final class ProposalOperation extends Operation {
         } else if (!needsUnloadedValue(result, evaluation)) {
             startPrepare(result, evaluation);
         }
+    }
+
+    /** A key is contended if this batch has lost a race, or while another coordinator's ballot leads cluster time. */
+    private boolean shouldForward(QueryResult result) {
+        RecordBuffer latest = result.getLatest();
+        boolean followsOtherProposal = latest.getExtension().history() != null
+                && latest.getTimestampMicros() > now.latestMicros()
+                && !context.versions().isOwnBallot(latest.getVersion().withoutFlags());
+        return forwardable
+                && (followsOtherProposal || contention.hasLost())
+                && !isPossiblyApplied()
+                && !(result.includesValue() && latest.getValueLength() > Forwarder.MAX_VALUE_BYTES);
+    }
+
+    /** Takes the batch back from the {@link Forwarder}. No write of it has run, or can still run. */
+    void continueLocally() {
+        forwardable = false;
+        repeatQuery();
     }
 
     private void finishWithoutChange(QueryResult result, Evaluation evaluation) {

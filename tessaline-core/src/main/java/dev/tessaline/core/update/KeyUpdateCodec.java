@@ -6,6 +6,7 @@ import dev.tessaline.core.replication.RecordImport;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.ResetEventTime;
 import dev.tessaline.core.replication.RestoreReport;
+import dev.tessaline.core.replication.UpdateCodec;
 import dev.tessaline.core.replication.UpdateResult;
 import dev.tessaline.core.replication.command.Append;
 import dev.tessaline.core.replication.command.ConditionalSet;
@@ -26,7 +27,9 @@ import java.util.function.Function;
  * result  number:varint value? error?
  * </pre>
  */
-public final class KeyUpdateCodec {
+public enum KeyUpdateCodec implements UpdateCodec {
+    INSTANCE;
+
     /** The order is part of the wire format, so a new update goes at the end. */
     private static final List<Format<?>> FORMATS = List.of(
             new Format<>(RecordImport.class, RecordImport::decode),
@@ -40,14 +43,14 @@ public final class KeyUpdateCodec {
 
     private record Format<T extends KeyUpdate & Encodable>(Class<T> type, Function<WireReader, T> decoder) {}
 
-    private KeyUpdateCodec() {}
-
     /** Returns false only for an update that a test has defined. */
-    public static boolean canWrite(KeyUpdate update) {
+    @Override
+    public boolean canWrite(KeyUpdate update) {
         return findFormatIndex(update) >= 0;
     }
 
-    public static void write(WireWriter writer, KeyUpdate update) {
+    @Override
+    public void write(WireWriter writer, KeyUpdate update) {
         int index = findFormatIndex(update);
         if (index < 0) {
             throw new IllegalArgumentException("update must have a wire format, got " + update.getClass());
@@ -56,12 +59,13 @@ public final class KeyUpdateCodec {
         ((Encodable) update).encode(writer);
     }
 
-    public static KeyUpdate read(WireReader reader) {
+    @Override
+    public KeyUpdate read(WireReader reader) {
         return reader.read(FORMATS.get(reader.readVarInt(FORMATS.size() - 1)).decoder());
     }
 
-    /** Omits the new state, which concerns only the node that has run the update. */
-    public static void writeResult(WireWriter writer, UpdateResult result) {
+    @Override
+    public void writeResult(WireWriter writer, UpdateResult result) {
         byte[] value = result.value();
         writer.writeVarLong(result.number());
         writer.writeBoolean(value != null);
@@ -71,8 +75,8 @@ public final class KeyUpdateCodec {
         writer.writeNullable(result.error());
     }
 
-    /** Returns a result without a new state, whether or not the key has changed. */
-    public static UpdateResult readResult(WireReader reader) {
+    @Override
+    public UpdateResult readResult(WireReader reader) {
         return new UpdateResult(
                 null,
                 reader.readVarLong(),

@@ -54,7 +54,7 @@ class KeyUpdateCodecTest {
             var update = (KeyUpdate) createValue(type);
             var reader = new WireReader(encodeUpdate(update));
 
-            assertThat(KeyUpdateCodec.read(reader))
+            assertThat(KeyUpdateCodec.INSTANCE.read(reader))
                     .isInstanceOf(type)
                     .usingRecursiveComparison()
                     .isEqualTo(update);
@@ -68,7 +68,7 @@ class KeyUpdateCodecTest {
         byte[] bytes = encodeUpdate((KeyUpdate) createValue(type));
         for (int length = 0; length < bytes.length; length++) {
             var reader = new WireReader(bytes, 0, length);
-            assertThatThrownBy(() -> KeyUpdateCodec.read(reader)).isInstanceOf(WireFormatException.class);
+            assertThatThrownBy(() -> KeyUpdateCodec.INSTANCE.read(reader)).isInstanceOf(WireFormatException.class);
         }
     }
 
@@ -80,11 +80,11 @@ class KeyUpdateCodecTest {
             bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
             KeyUpdate update;
             try {
-                update = KeyUpdateCodec.read(new WireReader(bytes));
+                update = KeyUpdateCodec.INSTANCE.read(new WireReader(bytes));
             } catch (WireFormatException _) {
                 continue;
             }
-            assertThat(KeyUpdateCodec.canWrite(update)).isTrue();
+            assertThat(KeyUpdateCodec.INSTANCE.canWrite(update)).isTrue();
         }
     }
 
@@ -92,7 +92,7 @@ class KeyUpdateCodecTest {
     void updateWithoutAFormatIsRefused() {
         KeyUpdate update = (_, _) -> UpdateResult.ofNoChange(0);
 
-        assertThat(KeyUpdateCodec.canWrite(update)).isFalse();
+        assertThat(KeyUpdateCodec.INSTANCE.canWrite(update)).isFalse();
         assertThatThrownBy(() -> encodeUpdate(update)).isInstanceOf(IllegalArgumentException.class);
     }
 
@@ -105,9 +105,9 @@ class KeyUpdateCodecTest {
                 UpdateResult.ofError("hash value is not a float"),
                 UpdateResult.WRONG_TYPE)) {
             var writer = new WireWriter();
-            KeyUpdateCodec.writeResult(writer, result);
+            KeyUpdateCodec.INSTANCE.writeResult(writer, result);
 
-            UpdateResult decoded = KeyUpdateCodec.readResult(new WireReader(writer.toByteArray()));
+            UpdateResult decoded = KeyUpdateCodec.INSTANCE.readResult(new WireReader(writer.toByteArray()));
 
             assertThat(decoded.newState()).isNull();
             assertThat(decoded.number()).isEqualTo(result.number());
@@ -124,7 +124,7 @@ class KeyUpdateCodecTest {
 
     private static byte[] encodeUpdate(KeyUpdate update) {
         var writer = new WireWriter();
-        KeyUpdateCodec.write(writer, update);
+        KeyUpdateCodec.INSTANCE.write(writer, update);
         return writer.toByteArray();
     }
 

@@ -33,6 +33,7 @@ import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.TimeBounds;
+import dev.tessaline.core.update.KeyUpdateCodec;
 import dev.tessaline.simulator.client.SimulatedCall;
 import dev.tessaline.simulator.environment.SimulatedHost;
 import dev.tessaline.simulator.environment.SimulatedLoop;
@@ -134,7 +135,8 @@ final class StaticCluster {
                     reservationFence,
                     new RequestHealth());
             var replica = new Replica(context, environment, loop.dispatcher(), loop.store());
-            coordinator = new Coordinator(context, environment, loop.transport(), loop.dispatcher(), replica);
+            coordinator = new Coordinator(
+                    context, environment, loop.transport(), loop.dispatcher(), replica, KeyUpdateCodec.INSTANCE);
         }
 
         <T> CompletableFuture<T> startRequest(Consumer<ClientCall<T>> request) {

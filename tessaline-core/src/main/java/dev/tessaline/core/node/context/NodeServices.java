@@ -29,6 +29,7 @@ import dev.tessaline.core.store.DataPlaneBarrier;
 import dev.tessaline.core.store.DiskInspection;
 import dev.tessaline.core.time.ClusterTimeService;
 import dev.tessaline.core.time.TimeBounds;
+import dev.tessaline.core.update.KeyUpdateCodec;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -133,6 +134,7 @@ public final class NodeServices {
                 loadSampler);
         coordinators =
                 dataLoops.stream().map(loop -> createCoordinator(context, loop)).toList();
+        Coordinator.acceptForwardedBatches(coordinators);
         keyReader = new CoordinatorKeyReader(
                 environment.loop(),
                 dataLoops.getFirst().environment(),
@@ -161,7 +163,8 @@ public final class NodeServices {
                 repair.getReservationFence(),
                 requestHealth);
         var replica = new Replica(replication, loop.environment(), loop.dispatcher(), loop.store());
-        return new Coordinator(replication, loop.environment(), loop.transport(), loop.dispatcher(), replica);
+        return new Coordinator(
+                replication, loop.environment(), loop.transport(), loop.dispatcher(), replica, KeyUpdateCodec.INSTANCE);
     }
 
     /** Starts the components, and runs {@code onDurable} once the consequences of {@code mode} are on disk. */

@@ -228,7 +228,8 @@ public final class RoundTable {
                 context.settings().requestTimeout().toNanos());
     }
 
-    private List<NodeId> listOwners(long token) {
+    /** Returns the probable owners of {@code token}, in rack order. */
+    public List<NodeId> listOwners(long token) {
         return Stream.of(router.guessRoute(token).owners()).map(Peer::getNode).toList();
     }
 

@@ -1,0 +1,144 @@
+package dev.tessaline.core.replication;
+
+import dev.tessaline.core.messaging.MessageDispatcher;
+import dev.tessaline.core.messaging.Sender;
+import dev.tessaline.core.replication.context.ReplicationContext;
+import dev.tessaline.core.replication.protocol.ForwardTicket;
+import dev.tessaline.core.replication.protocol.ForwardedBatch;
+import dev.tessaline.core.ring.SlotReport;
+import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.time.TimeBounds;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Runs the batches that a {@link Forwarder} sends to this node. Each data loop has an instance, which passes a batch on
+ * to the one of its token. So all batches of a key meet in one {@link KeyQueue}, and so do the copies of one batch.
+ *
+ * <p>A batch runs at most once. Its ticket names one process, which remembers it until its sender has finished it or
+ * its deadline has passed, and ignores it from then on. A late copy is not refused, since an earlier one may have run.
+ */
+final class ForwardServer {
+    /** Larger results are not kept for a batch that is sent again, which then ends UNCERTAIN. */
+    private static final int MAX_RETAINED_RESULT_BYTES = 4096;
+
+    /** Limits how long a batch is remembered. */
+    private static final Duration MAX_TIMEOUT = Duration.ofHours(1);
+
+    private final ReplicationContext context;
+    private final Environment environment;
+    private final MessageDispatcher dispatcher;
+    private final ForwardedRequests.Context requestContext;
+    private final Map<Long, SenderState> senders = new HashMap<>();
+    private List<ForwardServer> servers = List.of(this);
+
+    /** The batches of one sender that this loop has started, with their results if those are kept. */
+    private static final class SenderState {
+        final NavigableMap<Long, Optional<ForwardedBatch.Results>> batches = new TreeMap<>();
+        long firstUnfinishedId;
+        long latestDeadlineNanos;
+
+        SenderState(long deadlineNanos) {
+            latestDeadlineNanos = deadlineNanos;
+        }
+    }
+
+    ForwardServer(
+            ReplicationContext context,
+            Environment environment,
+            MessageDispatcher dispatcher,
+            KeyValueService service,
+            ForwardCodec codec) {
+        this.context = context;
+        this.environment = environment;
+        this.dispatcher = dispatcher;
+        requestContext = new ForwardedRequests.Context(service, environment.loop(), context.clusterClock(), codec);
+    }
+
+    /** {@code allServers} are those of all data loops, in the same order for each. */
+    void start(List<ForwardServer> allServers) {
+        servers = allServers;
+        dispatcher.register(ForwardTicket.Probe.TYPE, ForwardTicket.Probe::decode, this::handleProbe);
+        dispatcher.register(ForwardedBatch.TYPE, ForwardedBatch::decode, this::handleBatch);
+    }
+
+    boolean isServerOf(long token) {
+        return equals(getServer(token));
+    }
+
+    private ForwardServer getServer(long token) {
+        // The remainder of the token itself has selected the node.
+        return servers.get(Math.floorMod(token >>> Byte.SIZE, servers.size()));
+    }
+
+    /** A node that accepts no slots is starting, stopping or overloaded. */
+    private void handleProbe(Sender sender, ForwardTicket.Probe probe) {
+        TimeBounds now = context.clusterClock().getTime();
+        SlotReport report =
+                context.cluster().findSlotReport(context.localProcess().getNodeId());
+        if (now.isExact() && (report == null || report.share() > 0)) {
+            sender.reply(new ForwardTicket(
+                    probe.probeId(),
+                    context.localProcess().getProcessId(),
+                    environment.clock().getTimeNanos(),
+                    now.latestMicros()));
+        }
+    }
+
+    private void handleBatch(Sender sender, ForwardedBatch batch) {
+        if (batch.deadline().processId() == context.localProcess().getProcessId()) {
+            ForwardServer server = getServer(batch.key().getToken());
+            var requests = new ForwardedRequests(server.requestContext, batch);
+            server.environment
+                    .loop()
+                    .execute(() -> server.runBatch(
+                            batch, requests, results -> environment.loop().execute(() -> sender.reply(results))));
+        }
+    }
+
+    private void runBatch(ForwardedBatch batch, ForwardedRequests requests, Consumer<ForwardedBatch.Results> reply) {
+        long deadlineNanos = batch.deadline().monotonicNanos();
+        long remainingNanos = deadlineNanos - environment.clock().getTimeNanos();
+        if (remainingNanos <= 0 || remainingNanos > MAX_TIMEOUT.toNanos()) {
+            return;
+        }
+        if (senders.isEmpty()) {
+            scheduleCleanup();
+        }
+        SenderState state = senders.computeIfAbsent(batch.senderId(), _ -> new SenderState(deadlineNanos));
+        state.latestDeadlineNanos += Math.max(0, deadlineNanos - state.latestDeadlineNanos);
+        state.firstUnfinishedId = Math.max(state.firstUnfinishedId, batch.firstUnfinishedId());
+        state.batches.headMap(state.firstUnfinishedId).clear();
+        if (batch.batchId() < state.firstUnfinishedId) {
+            return;
+        }
+        Optional<ForwardedBatch.Results> earlier = state.batches.putIfAbsent(batch.batchId(), Optional.empty());
+        if (earlier != null) {
+            earlier.ifPresent(reply);
+            return;
+        }
+        requests.submitAll(encodedResults -> {
+            var results = new ForwardedBatch.Results(batch.senderId(), batch.batchId(), encodedResults);
+            if (encodedResults.length <= MAX_RETAINED_RESULT_BYTES) {
+                state.batches.replace(batch.batchId(), Optional.of(results));
+            }
+            reply.accept(results);
+        });
+    }
+
+    private void scheduleCleanup() {
+        environment.loop().schedule(context.settings().requestTimeout(), () -> {
+            long nowNanos = environment.clock().getTimeNanos();
+            senders.values().removeIf(state -> nowNanos - state.latestDeadlineNanos >= 0);
+            if (!senders.isEmpty()) {
+                scheduleCleanup();
+            }
+        });
+    }
+}

@@ -1,0 +1,162 @@
+package dev.tessaline.core.replication;
+
+import dev.tessaline.core.replication.protocol.ForwardedBatch;
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.runtime.EventLoop;
+import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.time.ClusterClock;
+import dev.tessaline.core.wire.WireFormatException;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The requests of one {@link ForwardedBatch} at its home. Any loop may decode them; the loop of their context runs them. */
+final class ForwardedRequests {
+    /** What the forwarded requests of one data loop may hold at once. */
+    private static final int MAX_RESERVED_BYTES = 16 << 20;
+
+    private static final int REQUEST_OVERHEAD_BYTES = 512;
+
+    /** Results exceed this only if the value has grown far beyond {@link Forwarder#MAX_VALUE_BYTES} since its query. */
+    private static final int MAX_RESULT_BYTES = VersionedValue.MAX_VALUE_BYTES + (1 << 20);
+
+    /** What the forwarded requests of one data loop share. */
+    static final class Context {
+        private final KeyValueService service;
+        private final EventLoop loop;
+        private final ClusterClock clock;
+        private final ForwardCodec codec;
+        private long reservedBytes;
+
+        Context(KeyValueService service, EventLoop loop, ClusterClock clock, ForwardCodec codec) {
+            this.codec = codec;
+            this.service = service;
+            this.loop = loop;
+            this.clock = clock;
+        }
+    }
+
+    private final Context context;
+    private final List<Request> requests = new ArrayList<>();
+    private final long deadlineMicros;
+    private final int sizeBytes;
+    private Consumer<byte[]> onFinished = _ -> {};
+    private int unfinishedCount;
+    private long reservedBytes;
+
+    /** @throws WireFormatException if the requests of {@code batch} are malformed */
+    ForwardedRequests(Context context, ForwardedBatch batch) {
+        this.context = context;
+        deadlineMicros = batch.deadline().clusterTimeMicros();
+        var reader = new WireReader(batch.encodedRequests());
+        do {
+            if (requests.size() == Forwarder.MAX_REQUEST_COUNT) {
+                throw new WireFormatException(
+                        "a forwarded batch must have at most %d requests".formatted(Forwarder.MAX_REQUEST_COUNT));
+            }
+            var request = new Request();
+            request.getRecord().setKey(batch.key());
+            request.setDeadlineNanos(batch.deadline().monotonicNanos());
+            context.codec.readRequest(reader, request);
+            requests.add(request);
+        } while (reader.getRemainingBytes() > 0);
+        sizeBytes = batch.encodedRequests().length
+                + requests.size() * (REQUEST_OVERHEAD_BYTES + batch.key().getBytes().length);
+    }
+
+    /** {@code receiver} gets the encoded outcomes, possibly before this method returns. */
+    void submitAll(Consumer<byte[]> receiver) {
+        onFinished = receiver;
+        unfinishedCount = requests.size();
+        if (tryReserve(sizeBytes)) {
+            requests.forEach(context.service::submit);
+        } else {
+            requests.forEach(request -> request.onFailure(new RequestException(RequestException.Kind.OVERLOADED)));
+        }
+    }
+
+    private boolean tryReserve(int bytes) {
+        if (context.reservedBytes + bytes > MAX_RESERVED_BYTES) {
+            return false;
+        }
+        context.reservedBytes += bytes;
+        reservedBytes += bytes;
+        return true;
+    }
+
+    private void finishRequest() {
+        if (--unfinishedCount > 0) {
+            return;
+        }
+        context.reservedBytes -= reservedBytes;
+        var writer = new WireWriter();
+        requests.forEach(request -> request.writeOutcome(writer));
+        onFinished.accept(writer.toByteArray());
+    }
+
+    private final class Request extends KeyRequest {
+        private int maxReadBytes = RecordBuffer.MAX_REUSED_VALUE_BYTES;
+        private @Nullable RequestException failure;
+
+        @Override
+        boolean isForwardable() {
+            return false;
+        }
+
+        @Override
+        boolean canPostponeDeadline() {
+            return false;
+        }
+
+        /** The monotonic clock, which decides the deadline otherwise, may stop while the machine is suspended. */
+        @Override
+        public boolean hasClientGivenUp(long nowNanos) {
+            return context.clock.getTime().earliestMicros() >= deadlineMicros;
+        }
+
+        @Override
+        public int getMaxReadBytes() {
+            return maxReadBytes;
+        }
+
+        @Override
+        public void reserveReadBytes(int valueBytes, Completion completion) {
+            boolean reserved = tryReserve(Math.max(0, valueBytes - maxReadBytes));
+            maxReadBytes = reserved ? Math.max(maxReadBytes, valueBytes) : maxReadBytes;
+            context.loop.execute(() ->
+                    completion.onComplete(reserved ? null : new RequestException(RequestException.Kind.OVERLOADED)));
+        }
+
+        @Override
+        public void onSuccess(boolean existed) {
+            keyExisted = existed;
+            finishRequest();
+        }
+
+        @Override
+        public void onFailure(RequestException cause) {
+            failure = cause;
+            finishRequest();
+        }
+
+        void writeOutcome(WireWriter writer) {
+            if (failure != null) {
+                context.codec.writeFailure(writer, failure);
+                return;
+            }
+            int previousSize = writer.size();
+            context.codec.writeSuccess(writer, this, keyExisted);
+            if (writer.size() > MAX_RESULT_BYTES) {
+                writer.truncate(previousSize);
+                context.codec.writeFailure(
+                        writer,
+                        new RequestException(
+                                isRead() ? RequestException.Kind.OVERLOADED : RequestException.Kind.UNCERTAIN));
+            }
+        }
+    }
+}

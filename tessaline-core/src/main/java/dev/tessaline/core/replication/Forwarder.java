@@ -1,0 +1,255 @@
+package dev.tessaline.core.replication;
+
+import dev.tessaline.core.messaging.LocalProcess;
+import dev.tessaline.core.messaging.MessageDispatcher;
+import dev.tessaline.core.messaging.Transport;
+import dev.tessaline.core.replication.context.ReplicationContext;
+import dev.tessaline.core.replication.protocol.ForwardTicket;
+import dev.tessaline.core.replication.protocol.ForwardedBatch;
+import dev.tessaline.core.replication.round.RoundTable;
+import dev.tessaline.core.runtime.Cancellable;
+import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.runtime.Metrics;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a batch on a contended key to the {@link ForwardServer} of the key's home, where the batches of all coordinators
+ * share their proposals. The key's later requests wait, as behind any batch. Confined to one data loop.
+ *
+ * <p>Once a write has been sent, only its home may run it. Without an answer it is UNCERTAIN at its deadline, from
+ * which on the home gives it no version. A batch of reads returns to its coordinator as soon as the home is late.
+ */
+final class Forwarder {
+    /** A larger value or request is not forwarded, since only its coordinator has reserved the memory for it. */
+    static final int MAX_VALUE_BYTES = 64 << 10;
+
+    static final int MAX_REQUEST_COUNT = 256;
+
+    /** The part of the request timeout that is left for the results to arrive. */
+    private static final int REPLY_TIME_DIVISOR = 32;
+
+    /** The part of the request timeout after which a write is sent again, and a read returns to its coordinator. */
+    private static final int RESEND_DELAY_DIVISOR = 16;
+
+    private final RoundTable rounds;
+    private final LocalProcess localProcess;
+    private final ForwardCodec codec;
+    private final HomeSelector homes;
+    private final Metrics.Counter forwardedRequests;
+    private final long timeoutNanos;
+    private final long senderId;
+    private final SequencedMap<Long, Call> calls = new LinkedHashMap<>();
+    private LongPredicate isHomeLoop = _ -> false;
+    private long nextBatchId;
+
+    Forwarder(
+            ReplicationContext context,
+            Environment environment,
+            Transport transport,
+            MessageDispatcher dispatcher,
+            RoundTable rounds,
+            ForwardCodec codec) {
+        this.codec = codec;
+        this.rounds = rounds;
+        localProcess = context.localProcess();
+        homes = new HomeSelector(environment, transport, dispatcher, rounds);
+        forwardedRequests = environment
+                .metrics()
+                .registerCounter("coordinator_forwarded", "Requests on contended keys that were sent to their home.");
+        timeoutNanos = context.settings().requestTimeout().toNanos();
+        senderId = environment.random().nextLong();
+        dispatcher.register(
+                ForwardedBatch.Results.TYPE, ForwardedBatch.Results::decode, (_, results) -> handleResults(results));
+    }
+
+    /** Sets the tokens whose batches this loop runs if this node is their home. */
+    void setHomeTokens(LongPredicate predicate) {
+        isHomeLoop = predicate;
+    }
+
+    /**
+     * Returns whether it has taken over the batch of {@code operation}, of which nothing may have been stored. The
+     * operation queries again if the batch returns.
+     */
+    boolean tryForward(ProposalOperation operation) {
+        for (KeyRequest request = operation.batch.getFirst(); request != null; request = request.next) {
+            if (!request.isForwardable() || !codec.canWrite(request)) {
+                return false;
+            }
+        }
+        HomeSelector.Home home = selectOtherHome(operation);
+        if (home == null) {
+            return false;
+        }
+        KeyRequest first = operation.batch.getFirst();
+        ForwardTicket deadline = home.convertDeadline(first.getDeadlineNanos() - timeoutNanos / REPLY_TIME_DIVISOR);
+        if (deadline == null) {
+            home.startProbe(() -> {
+                if (!tryForward(operation)) {
+                    operation.continueLocally();
+                }
+            });
+            return true;
+        }
+        byte[] requests = encodeRequests(operation.batch);
+        if (requests.length == 0) {
+            return false;
+        }
+        if (operation.findLastWrite() == null || operation.admitNewVersion()) {
+            new Call(operation, home, deadline, requests).start();
+        }
+        return true;
+    }
+
+    private HomeSelector.@Nullable Home selectOtherHome(ProposalOperation operation) {
+        if (operation.getQueryDeadlineNanos() - rounds.getTimeNanos() < 2 * timeoutNanos / REPLY_TIME_DIVISOR) {
+            return null;
+        }
+        long token = operation.batch.getKey().getToken();
+        HomeSelector.Home home = homes.selectHome(token);
+        return home != null && home.getNode().equals(localProcess.getNodeId()) && isHomeLoop.test(token) ? null : home;
+    }
+
+    /** Postpones the requests that exceed the limits of a message. The result is empty if the first one does. */
+    private byte[] encodeRequests(KeyQueue.Batch batch) {
+        var writer = new WireWriter();
+        KeyRequest last = null;
+        int count = 0;
+        for (KeyRequest request = batch.getFirst(); request != null; request = request.next) {
+            int previousSize = writer.size();
+            codec.writeRequest(writer, request);
+            if (writer.size() > MAX_VALUE_BYTES || ++count > MAX_REQUEST_COUNT) {
+                writer.truncate(previousSize);
+                break;
+            }
+            last = request;
+        }
+        if (last != null) {
+            batch.postponeRequestsAfter(last);
+        }
+        return writer.toByteArray();
+    }
+
+    private void handleResults(ForwardedBatch.Results results) {
+        Call call = results.senderId() == senderId ? calls.get(results.batchId()) : null;
+        if (call != null) {
+            call.handleOutcomes(new WireReader(results.encodedResults()).read(call::readOutcomes));
+        }
+    }
+
+    /** A batch that has been sent. */
+    private final class Call {
+        private final ProposalOperation operation;
+        private final HomeSelector.Home home;
+        private final ForwardedBatch message;
+        private final boolean readOnly;
+        private final long startNanos = rounds.getTimeNanos();
+        private Cancellable timer = () -> {};
+
+        Call(ProposalOperation operation, HomeSelector.Home home, ForwardTicket deadline, byte[] requests) {
+            this.operation = operation;
+            this.home = home;
+            long batchId = nextBatchId++;
+            long firstUnfinishedId =
+                    calls.isEmpty() ? batchId : calls.firstEntry().getKey();
+            message = new ForwardedBatch(
+                    senderId,
+                    batchId,
+                    firstUnfinishedId,
+                    deadline,
+                    operation.batch.getKey().toKey(),
+                    requests);
+            readOnly = operation.findLastWrite() == null;
+        }
+
+        void start() {
+            calls.put(message.batchId(), this);
+            forwardedRequests.add(operation.batch.countRequests());
+            home.send(message);
+            if (readOnly) {
+                timer = rounds.getLoop().schedule(homes.getProbeTimeout(), this::checkReads);
+            } else {
+                scheduleResend(timeoutNanos / RESEND_DELAY_DIVISOR);
+            }
+        }
+
+        private void checkReads() {
+            home.startProbe(() -> {
+                if (!calls.containsKey(message.batchId())) {
+                    return;
+                }
+                if (home.isAvoided() || rounds.getTimeNanos() - startNanos >= timeoutNanos / RESEND_DELAY_DIVISOR) {
+                    returnBatch();
+                } else {
+                    timer = rounds.getLoop().schedule(homes.getProbeTimeout(), this::checkReads);
+                }
+            });
+        }
+
+        private void scheduleResend(long delayNanos) {
+            long remainingNanos = operation.batch.getFirst().getDeadlineNanos() - rounds.getTimeNanos();
+            if (remainingNanos <= 0) {
+                finish();
+                home.avoidFor(timeoutNanos);
+                operation.batch.failAfterStore();
+                return;
+            }
+            timer = rounds.getLoop().schedule(Duration.ofNanos(Math.min(delayNanos, remainingNanos)), () -> {
+                if (delayNanos < remainingNanos) {
+                    home.send(message);
+                }
+                scheduleResend(2 * delayNanos);
+            });
+        }
+
+        private List<ForwardCodec.Outcome> readOutcomes(WireReader reader) {
+            List<ForwardCodec.Outcome> outcomes = new ArrayList<>();
+            for (KeyRequest request = operation.batch.getFirst(); request != null; request = request.next) {
+                outcomes.add(codec.readOutcome(reader, request));
+            }
+            return outcomes;
+        }
+
+        private void handleOutcomes(List<ForwardCodec.Outcome> outcomes) {
+            if (outcomes.stream().allMatch(Call::isRefusedByHome)) {
+                home.avoidFor(timeoutNanos);
+                returnBatch();
+                return;
+            }
+            finish();
+            outcomes.forEach(outcome -> outcome.setResult().run());
+            for (KeyRequest request = operation.batch.getFirst(); request != null; request = request.next) {
+                operation.batch.recordValue(request.getRecord());
+            }
+            operation.batch.complete();
+        }
+
+        /** Returns whether the request was not applied, for a reason that need not hold at this coordinator. */
+        private static boolean isRefusedByHome(ForwardCodec.Outcome outcome) {
+            RequestException failure = outcome.failure();
+            return failure != null
+                    && switch (failure.getKind()) {
+                        case NOQUORUM, OVERLOADED, NOTREADY -> true;
+                        default -> false;
+                    };
+        }
+
+        private void returnBatch() {
+            finish();
+            operation.continueLocally();
+        }
+
+        private void finish() {
+            timer.cancel();
+            calls.remove(message.batchId());
+        }
+    }
+}

@@ -1,0 +1,265 @@
+package dev.tessaline.simulator.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.replication.Coordinator;
+import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.core.replication.command.Append;
+import dev.tessaline.core.replication.protocol.ForwardTicket;
+import dev.tessaline.core.replication.protocol.ForwardedBatch;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.simulator.environment.NetworkRule;
+import dev.tessaline.simulator.environment.Packet;
+import dev.tessaline.simulator.replication.StaticCluster.TestNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The rival's proposal makes the key contended, so the next request of the proposer goes to the key's home. */
+class ForwardingTest extends ProposalFixture {
+    private final TestNode home = cluster.nodes.get(Math.floorMod(KEY.getToken(), 3));
+    private final List<Packet> batches = recordPackets(ForwardingTest::isBatch);
+
+    @BeforeEach
+    void acceptBatches() {
+        cluster.nodes.forEach(node -> Coordinator.acceptForwardedBatches(List.of(node.coordinator)));
+        useFastDisks();
+    }
+
+    @Test
+    void aKeyThatOneCoordinatorUsesAtATimeIsNotForwarded() {
+        for (TestNode node : List.of(proposer, rival, reader)) {
+            cluster.awaitResult(startIncrement(node));
+            cluster.awaitResult(startIncrement(node));
+            runFor(100);
+        }
+
+        assertThat(batches).isEmpty();
+        assertThat(readValue()).isEqualTo("6");
+    }
+
+    @Test
+    void aPipelineKeepsItsOrderAcrossMessages() {
+        contendKey();
+
+        List<CompletableFuture<Long>> results =
+                IntStream.range(0, 1000).mapToObj(_ -> startIncrement(proposer)).toList();
+        CompletableFuture<String> read = proposer.get(KEY);
+        CompletableFuture<?> write = proposer.set(KEY, "last");
+
+        assertThat(results.stream().map(cluster::awaitResult))
+                .containsExactlyElementsOf(
+                        LongStream.rangeClosed(2, 1001).boxed().toList());
+        assertThat(cluster.awaitResult(read)).isEqualTo("1001");
+        cluster.awaitResult(write);
+        assertThat(readValue()).isEqualTo("last");
+        assertThat(batches).hasSizeGreaterThan(3);
+    }
+
+    @Test
+    void anErrorOfTheHomeFailsOnlyItsRequest() {
+        contendKey();
+
+        CompletableFuture<Long> before = startIncrement(proposer);
+        CompletableFuture<?> append = startUpdate(proposer, new Append(toBytes("x")));
+        CompletableFuture<Long> after = startIncrement(proposer);
+
+        assertThat(cluster.awaitResult(before)).isEqualTo(2);
+        cluster.awaitResult(append);
+        assertThat(cluster.awaitFailure(after)).isEqualTo(RequestException.Kind.ERR);
+        assertThat(readValue()).isEqualTo("2x");
+        assertThat(batches).hasSize(2);
+    }
+
+    @Test
+    void manyCoordinatorsShareTheProposalsOfTheHome() {
+        cluster.nodes.forEach(node -> node.host.getDisk().setLatency(Duration.ofMillis(10)));
+        contendKey();
+        List<Packet> otherPrepares =
+                recordPackets(packet -> hasPrepare(packet) && !packet.source().equals(home.host));
+
+        List<Long> results = new ArrayList<>();
+        for (int round = 0; round < 20; round++) {
+            cluster.nodes.stream()
+                    .map(ProposalFixture::startIncrement)
+                    .toList()
+                    .forEach(result -> results.add(cluster.awaitResult(result)));
+            if (round == 1) {
+                otherPrepares.clear();
+            }
+        }
+
+        assertThat(results.stream().sorted())
+                .containsExactlyElementsOf(
+                        LongStream.rangeClosed(2, 361).boxed().toList());
+        assertThat(otherPrepares).isEmpty();
+    }
+
+    @Test
+    void lostResultsAreSentAgainWithoutRepeatingTheWrite() {
+        contendKey();
+        NetworkRule loss = network.drop(packet -> packet.type() == ForwardedBatch.Results.TYPE);
+        CompletableFuture<Long> result = startIncrement(proposer);
+        runFor(50);
+        loss.remove();
+
+        assertThat(cluster.awaitResult(result)).isEqualTo(2);
+        assertThat(readValue()).isEqualTo("2");
+    }
+
+    @Test
+    void aCopyOfAFinishedBatchDoesNotRun() {
+        contendKey();
+        NetworkRule held = network.hold(ForwardingTest::isBatch);
+        CompletableFuture<Long> result = startIncrement(proposer);
+        runFor(5);
+        held.remove();
+        held.deliverCopies();
+        cluster.awaitResult(result);
+        cluster.awaitResult(startIncrement(proposer));
+
+        held.deliverCopies();
+        runFor(5000);
+        held.deliverCopies();
+        runFor(100);
+
+        assertThat(batches).hasSize(2);
+        assertThat(readValue()).isEqualTo("3");
+    }
+
+    /** A restarted home has forgotten which batches it has run, and may have the same monotonic clock. */
+    @ParameterizedTest
+    @CsvSource({"0, 2", "1, 1"})
+    void onlyTheProcessOfTheTicketRunsABatch(long processIdOffset, String expectedValue) {
+        contendKey();
+        NetworkRule loss = network.drop(ForwardingTest::isBatch);
+        var _ = startIncrement(proposer);
+        runFor(5);
+        loss.remove();
+        ForwardedBatch sent =
+                ForwardedBatch.decode(new WireReader(batches.getFirst().payload()));
+        ForwardTicket ticket = sent.deadline();
+        var deadline = new ForwardTicket(
+                ticket.probeId(),
+                ticket.processId() + processIdOffset,
+                ticket.monotonicNanos(),
+                ticket.clusterTimeMicros());
+
+        proposer.host
+                .getProcess()
+                .getDataLoops()
+                .getFirst()
+                .transport()
+                .send(
+                        Lane.DATA,
+                        home.member.address(),
+                        new ForwardedBatch(sent.senderId(), sent.batchId(), 0, deadline, KEY, sent.encodedRequests()));
+        runFor(20);
+
+        assertThat(readValue()).isEqualTo(expectedValue);
+    }
+
+    @Test
+    void aWriteThatArrivesAfterItsDeadlineDoesNotUndoALaterOne() {
+        contendKey();
+        NetworkRule held = network.hold(ForwardingTest::isBatch);
+        assertThat(cluster.awaitFailure(proposer.set(KEY, "late"))).isEqualTo(RequestException.Kind.UNCERTAIN);
+        cluster.awaitResult(proposer.set(KEY, "repeated"));
+
+        held.release();
+        runFor(100);
+
+        assertThat(readValue()).isEqualTo("repeated");
+    }
+
+    @Test
+    void aSuspendedHomeDoesNotUndoALaterWrite() {
+        contendKey();
+        NetworkRule held = network.hold(ForwardingTest::isBatch);
+        CompletableFuture<?> late = proposer.set(KEY, "late");
+        runFor(5);
+        Runnable resume = home.host.suspend();
+        held.release();
+        assertThat(cluster.awaitFailure(late)).isEqualTo(RequestException.Kind.UNCERTAIN);
+        cluster.awaitResult(proposer.set(KEY, "repeated"));
+
+        resume.run();
+        runFor(100);
+
+        assertThat(readValue()).isEqualTo("repeated");
+    }
+
+    @Test
+    void aWriteAvoidsAHomeThatHasDied() {
+        home.host.crash();
+        contendKey();
+
+        CompletableFuture<Long> result = startIncrement(proposer);
+
+        assertThat(cluster.awaitResult(result)).isEqualTo(2);
+        assertThat(batches).hasSize(1).noneMatch(batch -> batch.destination().equals(home.host));
+    }
+
+    @Test
+    void aReadReturnsFromAHomeThatDies() {
+        contendKey();
+        NetworkRule accepts = holdRecords(rival, first, second, third);
+        var _ = startIncrement(rival);
+        runFor(2);
+        network.addSendListener(packet -> {
+            if (isBatch(packet) && home.host.isRunning()) {
+                home.host.crash();
+                accepts.release();
+            }
+        });
+
+        CompletableFuture<String> result = proposer.get(KEY);
+
+        assertThat(cluster.awaitCompletion(result)).isLessThan(Duration.ofMillis(100));
+        assertThat(result.join()).isEqualTo("2");
+        assertThat(batches).hasSize(1);
+    }
+
+    @Test
+    void aHomeThatReachesNoMajorityIsAvoided() {
+        contendKey();
+        network.drop(packet -> packet.type() == QUERY_TYPE && packet.source().equals(home.host));
+        cluster.awaitResult(startIncrement(proposer));
+
+        cluster.awaitResult(startIncrement(rival));
+        assertThat(cluster.awaitResult(startIncrement(proposer))).isEqualTo(4);
+
+        assertThat(batches.stream()
+                        .filter(batch -> batch.source().equals(proposer.host))
+                        .toList()
+                        .getLast()
+                        .destination())
+                .isNotEqualTo(home.host);
+    }
+
+    @Test
+    void aLargeRequestStaysWithItsCoordinator() {
+        contendKey();
+
+        cluster.awaitResult(startUpdate(proposer, new Append(new byte[100_000])));
+
+        assertThat(batches).isEmpty();
+        assertThat(readValue()).hasSize(100_001);
+    }
+
+    private void contendKey() {
+        cluster.awaitResult(startIncrement(rival));
+    }
+
+    private static boolean isBatch(Packet packet) {
+        return packet.type() == ForwardedBatch.TYPE;
+    }
+}
