@@ -1,6 +1,7 @@
 package dev.tessaline.core.gossip;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireReader;
@@ -14,6 +15,7 @@ import java.util.Comparator;
 record Digest(NodeId id, Rank rank, long generation, long memberVersion, int memberHash, int reportVersion)
         implements Encodable {
     private static final Comparator<Digest> ORDER = Comparator.comparing(Digest::rank)
+            .thenComparingInt(digest -> Member.getExclusionEpoch(digest.memberVersion))
             .thenComparingLong(Digest::generation)
             .thenComparingLong(Digest::memberVersion)
             .thenComparingInt(Digest::memberHash)

@@ -27,7 +27,7 @@ public record GossipEntry(Member member, int memberHash, int reportVersion, Live
 
     Digest createDigest() {
         Digest.Rank rank = switch (member.state()) {
-            case JOINING, NORMAL, LEAVING -> Digest.Rank.PRESENT;
+            case JOINING, NORMAL, LEAVING, SPARE, OUT -> Digest.Rank.PRESENT;
             case LEFT -> Digest.Rank.LEFT;
             case REMOVED -> Digest.Rank.REMOVED;
         };

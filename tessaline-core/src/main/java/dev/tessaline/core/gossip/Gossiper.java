@@ -38,7 +38,8 @@ import java.util.function.Supplier;
  * one idle interval. Rounds are frequent while this node is learning or passing on news. A hash mismatch alone is not
  * news: a peer that cannot receive would otherwise keep the whole cluster active.
  *
- * <p>Only this process writes its entry, with one exception: any peer can tell it that it has departed.
+ * <p>Only this process writes its entry, with two exceptions: any peer can tell it that it has departed,
+ * or that healing has excluded it.
  */
 public final class Gossiper {
     private static final int MAX_PEER_DRAWS = 16;
@@ -117,10 +118,10 @@ public final class Gossiper {
         contactSeed();
     }
 
-    /** Publishes a newer version of the local member. */
-    public void publishMember(Member local) {
-        GossipEntry current = table.getEntry(localId);
-        publishEntry(GossipEntry.of(local).withReport(current.reportVersion(), current.report()));
+    /** Publishes a newer version of the local member, or the exclusion of another. The member keeps its report. */
+    public void publishMember(Member member) {
+        GossipEntry current = table.getEntry(member.id());
+        publishEntry(GossipEntry.of(member).withReport(current.reportVersion(), current.report()));
     }
 
     /** Publishes the removal of another member, and tells that member directly. */
@@ -271,7 +272,9 @@ public final class Gossiper {
             listener.onPeerCopy(peerCopy.member());
         }
         Member local = table.getEntry(localId).member();
-        if (local.isRollbackOf(peerCopy.member())) {
+        boolean excluded =
+                !local.state().isDeparted() && peerCopy.member().getExclusionEpoch() > local.getExclusionEpoch();
+        if (excluded || local.isRollbackOf(peerCopy.member())) {
             publishMember(local.withPlacementOf(peerCopy.member()));
         }
         if (!local.state().isDeparted() && isSuperseded(local, peerCopy.member())) {

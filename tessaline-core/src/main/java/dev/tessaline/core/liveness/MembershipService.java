@@ -180,6 +180,15 @@ public final class MembershipService implements ClusterView, MembershipControl {
         publishDurably(id, NodeState.REMOVED, getProtocols().gossiper()::publishRemoval, onDurable);
     }
 
+    /** Publishes another member as OUT, unless it has lost its tokens by the time that this is durable. */
+    public void publishExclusion(NodeId id, int nowMinute, Completion onDurable) {
+        saveAndPublish(
+                id,
+                member -> member.isActive() ? member.exclude(nowMinute) : member,
+                getProtocols().gossiper()::publishMember,
+                onDurable);
+    }
+
     /** Publishes new tokens of the local node, which must not have departed, once they are durable. */
     public void publishTokens(NodeTokens tokens, Completion onDurable) {
         publishChange(member -> member.withTokens(tokens), onDurable);

@@ -1,6 +1,7 @@
 package dev.tessaline.core.node;
 
 import dev.tessaline.core.backup.BackupService;
+import dev.tessaline.core.healing.HealingService;
 import dev.tessaline.core.health.LocalHealth;
 import dev.tessaline.core.health.PeerTable;
 import dev.tessaline.core.messaging.LocalProcess;
@@ -104,6 +105,10 @@ public final class Node {
 
     public HealthMonitor getHealthMonitor() {
         return healthMonitor;
+    }
+
+    public HealingService getHealing() {
+        return services.getHealing();
     }
 
     public NodeAdmin getAdmin() {

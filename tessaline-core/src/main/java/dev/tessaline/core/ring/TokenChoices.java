@@ -57,6 +57,11 @@ public final class TokenChoices implements NodeTokens {
         return tokens;
     }
 
+    @Override
+    public NodeTokens inheritFrom(NodeId holderId) {
+        return new InheritedTokens(holderId, this);
+    }
+
     private int getChoice(int tokenIndex) {
         return (packed[tokenIndex / 2] >> (tokenIndex % 2 * 4)) & 0xF;
     }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * states and tokens, whatever the order in which they became known.
  *
  * <p>The <b>target</b> of a token in a rack is the first JOINING or NORMAL node at or after the token, clockwise. If
- * the whole rack is LEAVING, it is the first LEAVING node. Departed members are not in the map. Of the nodes
+ * the whole rack is LEAVING, it is the first LEAVING node. Departed and standby members are not in the map. Of the nodes
  * with equal tokens, a NORMAL one precedes a JOINING one, and then the highest {@link TokenSets#precedence} and the lowest id are first.
  */
 public final class TokenMap {

@@ -23,7 +23,7 @@ public final class TokenSetAllocator {
     /** {@code defaultTokenLimit} applies only if no member of any rack has token sets. */
     public TokenSetAllocator(Collection<Member> members, int rack, int defaultTokenLimit) {
         this.rackMembers = members.stream()
-                .filter(member -> member.rack() == rack && !member.state().isDeparted())
+                .filter(member -> member.rack() == rack && member.isActive())
                 .sorted(Comparator.comparing(Placement::of, Placement.PRECEDENCE))
                 .toList();
         this.tokenLimit = members.stream()

@@ -96,6 +96,11 @@ public final class NodeOptions {
                     "When joining, take over the token sets of this dead or running node of the same rack, which then departs.")
     private @Nullable String replacedName;
 
+    @Option(
+            names = "--spare",
+            description = "When joining, take no data, and wait to replace a node of the same rack that fails.")
+    private boolean spare;
+
     // Saves distributing secrets on an isolated test network. It is off because anyone who reaches the ports could then
     // read, write and remove nodes. See journal/operator-interface.md.
     @Option(
@@ -130,6 +135,9 @@ public final class NodeOptions {
         checkRange("--data-loops", getDataLoopCount(), 1, MAX_DATA_LOOP_COUNT);
         checkRange("--max-warm-up-ms", getMaxWarmUpDuration().toMillis(), 0, MAX_WARM_UP_MILLIS);
         tuningOptions.validateSettings();
+        if (spare && replacedName != null) {
+            throw new ConfigurationException("--spare excludes --replace, got --replace " + replacedName);
+        }
         if (memoryBytes < MIN_MEMORY_BYTES) {
             throw new ConfigurationException("--memory must be at least 64m, got %d bytes".formatted(memoryBytes));
         }
@@ -231,6 +239,10 @@ public final class NodeOptions {
 
     public @Nullable String getReplacedName() {
         return replacedName;
+    }
+
+    public boolean isSpare() {
+        return spare;
     }
 
     public int getWeight() {

@@ -58,12 +58,16 @@ public final class TuningOptions {
     @Mixin
     private final RestartOptions restartOptions = new RestartOptions();
 
+    @Mixin
+    private final HealingOptions healingOptions = new HealingOptions();
+
     public RestartOptions getRestartOptions() {
         return restartOptions;
     }
 
     void validateSettings() {
         restartOptions.validateSettings();
+        healingOptions.validateSettings();
         NodeOptions.checkRange("--max-clients", maxClientCount, 1, Integer.MAX_VALUE);
         NodeOptions.checkRange(
                 "--request-timeout-ms", requestTimeoutMillis, MIN_REQUEST_TIMEOUT_MILLIS, MAX_REQUEST_TIMEOUT_MILLIS);
@@ -84,7 +88,8 @@ public final class TuningOptions {
                 ReplicationSettings.DEFAULT
                         .withRequestTimeout(Duration.ofMillis(requestTimeoutMillis))
                         .withMaxEventTimeLead(Duration.ofMillis(maxEventTimeLeadMillis)),
-                RepairSettings.DEFAULT.fitToMemory(memoryBytes).withStreamingRate(streamBytesPerSecond));
+                RepairSettings.DEFAULT.fitToMemory(memoryBytes).withStreamingRate(streamBytesPerSecond),
+                healingOptions.createSettings());
     }
 
     public RespSettings createRespSettings(Supplier<Credentials> credentials, long heapBytes, EventLog log) {

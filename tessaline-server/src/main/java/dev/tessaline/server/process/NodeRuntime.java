@@ -237,6 +237,7 @@ final class NodeRuntime {
                 options.getTokenLimit(),
                 options.getWeight(),
                 options.getReplacedName(),
+                options.isSpare(),
                 options.getTuningOptions().createProtocolSettings(options.getMemoryBytes()));
         return new Node(
                 settings,

@@ -61,11 +61,14 @@ final class MembershipConditions {
                 return "%s is not running as a member".formatted(node);
             }
             List<Member> members = node.getView().getMembers().stream()
-                    .filter(member -> !member.state().isDeparted())
+                    // Healing leaves a dead node listed until an operator removes it.
+                    .filter(member ->
+                            member.isActive() || (member.state().isStandby() && activeIds.contains(member.id())))
                     .toList();
             for (Member member : members) {
                 boolean up = node.getView().isUp(member.id());
-                if (member.state() != NodeState.NORMAL || !up || !activeIds.contains(member.id())) {
+                boolean settled = member.state() == NodeState.NORMAL || member.state() == NodeState.SPARE;
+                if (!settled || !up || !activeIds.contains(member.id())) {
                     return "%s sees %s as %s and %s".formatted(node, member.name(), member.state(), up ? "UP" : "DOWN");
                 }
             }

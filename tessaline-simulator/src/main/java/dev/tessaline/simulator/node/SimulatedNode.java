@@ -39,6 +39,7 @@ public final class SimulatedNode {
     private NodeListener.@Nullable StopReason stopReason;
     private int weight = 1;
     private @Nullable String replacedName;
+    private boolean spare;
     private boolean retired;
     private boolean rangesPublished;
 
@@ -74,6 +75,7 @@ public final class SimulatedNode {
                         settings.tokenCount(),
                         weight,
                         replacedName,
+                        spare,
                         settings.protocol()),
                 process.getLocalProcess(),
                 createContext(process.getControlLoop()),
@@ -102,6 +104,11 @@ public final class SimulatedNode {
 
     public void setReplacedName(String name) {
         replacedName = name;
+    }
+
+    /** Sets {@code --spare} for the later processes of this node. */
+    public void markSpare() {
+        spare = true;
     }
 
     public void setClusterName(String name) {

@@ -2,6 +2,8 @@ package dev.tessaline.core.node.context;
 
 import dev.tessaline.core.backup.BackupService;
 import dev.tessaline.core.backup.KeyReplacer;
+import dev.tessaline.core.healing.HealingContext;
+import dev.tessaline.core.healing.HealingService;
 import dev.tessaline.core.health.LocalHealth;
 import dev.tessaline.core.health.Measure;
 import dev.tessaline.core.health.PeerStatusExchange;
@@ -54,6 +56,7 @@ public final class NodeServices {
     private final List<Coordinator> coordinators;
     private final CoordinatorKeyReader keyReader;
     private final BackupService backup;
+    private final HealingService healing;
 
     public NodeServices(ControlContext context, LoopContext control, List<LoopContext> dataLoops, DiskInspection disk) {
         ProtocolSettings settings = context.settings().protocol();
@@ -147,6 +150,12 @@ public final class NodeServices {
                         settings.replication().requestTimeout()))
                 .toList();
         backup = new BackupService(repair, context.localProcess(), barrier, context.metadata(), replacers);
+        healing = new HealingService(
+                new HealingContext(
+                        settings.healing(), environment, context.rpc(), context.localProcess(), membership, peers),
+                publishedRanges,
+                health,
+                context.settings().tokenLimit());
         health.addCheck(ownership::findUnconfirmedDisk);
         health.addCheck(backup.getRestore()::findProblem);
     }
@@ -181,6 +190,7 @@ public final class NodeServices {
                 () -> repair.persistBounds(onDurable));
         peerStatus.start();
         readiness.start(local);
+        healing.start();
         recordOrigin.startLabelling();
     }
 
@@ -210,6 +220,10 @@ public final class NodeServices {
 
     public BackupService getBackup() {
         return backup;
+    }
+
+    public HealingService getHealing() {
+        return healing;
     }
 
     public OwnershipService getOwnership() {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param addressResolver gives the IP addresses that are known so far for an address, without blocking
  * @param weight the number of token sets that the node takes
  * @param replacedName the member whose token sets the node takes when it joins
+ * @param spare whether a new member takes no tokens until healing needs it
  */
 public record NodeSettings(
         String name,
@@ -29,6 +30,7 @@ public record NodeSettings(
         int tokenLimit,
         int weight,
         @Nullable String replacedName,
+        boolean spare,
         ProtocolSettings protocol) {
     public NodeSettings {
         Candidate.checkArguments(name, rackName, tokenLimit, weight);

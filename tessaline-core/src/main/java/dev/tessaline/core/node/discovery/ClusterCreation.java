@@ -104,6 +104,10 @@ public final class ClusterCreation {
     }
 
     private InitProgress getProgress(int candidateCount, int expectedCount) throws AdminException {
+        if (context.settings().spare() && discovery.isBlank()) {
+            throw new AdminException("node %s runs with --spare, so it is no founder; pass another node as --host"
+                    .formatted(context.settings().name()));
+        }
         if (!failedNames.isEmpty()) {
             throw new AdminException(
                     ("founders %s stopped or restarted before they confirmed the new cluster. Start them, and if they are all in one rack"

@@ -160,7 +160,11 @@ public final class ClusterJoin implements Discovery.Listener {
             return;
         }
         Member member = context.createCandidate(false)
-                .createMember(roster.cluster(), departedCount, NodeState.JOINING, tokenChooser);
+                .createMember(
+                        roster.cluster(),
+                        departedCount,
+                        context.settings().spare() ? NodeState.SPARE : NodeState.JOINING,
+                        tokenChooser);
         // The seed's roster may be outdated, so other members are asked whether this node existed before.
         lifecycle.startBlankMember(roster, member.withProcess(member.address(), 0, member.processId()));
     }

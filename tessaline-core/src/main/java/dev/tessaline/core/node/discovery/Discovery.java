@@ -106,7 +106,9 @@ public final class Discovery {
 
     /** Returns whether this process is blank, and no seed belongs to a cluster that it may be meant for. */
     boolean canCreateCluster() {
-        return blank && survey.getPossibleClusterIds().isEmpty();
+        return blank
+                && !context.settings().spare()
+                && survey.getPossibleClusterIds().isEmpty();
     }
 
     /** Returns the silent seeds, or nothing if more seeds answer. Behind those, another {@code init} may create a cluster. */
@@ -155,7 +157,7 @@ public final class Discovery {
     }
 
     private Hello createHello() {
-        return new Hello(blank ? context.createCandidate(seed) : null, clusterName);
+        return new Hello(blank && !context.settings().spare() ? context.createCandidate(seed) : null, clusterName);
     }
 
     private void answerHello(Hello hello, Consumer<Hello> reply) {
@@ -208,7 +210,7 @@ public final class Discovery {
         String conflict = survey.findConflict();
         if (survey.isNameRejected()) {
             rejectSettings(Objects.requireNonNull(conflict));
-        } else if (conflict != null || canCreateCluster()) {
+        } else if (conflict != null || survey.getPossibleClusterIds().isEmpty()) {
             setWaitCause(conflict);
         } else if (survey.isAgreed(stamp.clusterId())) {
             fetchRoster(address);
@@ -268,7 +270,22 @@ public final class Discovery {
             }
         } else if (founder || checkSeedsConfirm(roster)) {
             OldClusterCheck.findRefusal(description)
-                    .ifPresentOrElse(this::rejectSettings, () -> acceptRoster(roster, description.featureLevel()));
+                    .ifPresentOrElse(
+                            this::rejectSettings, () -> acceptRosterIfSupported(roster, description.featureLevel()));
+        }
+    }
+
+    /** Earlier releases cannot decode the state of a spare. A node that was a member before keeps its state. */
+    private void acceptRosterIfSupported(ClusterRoster roster, FeatureLevel featureLevel) {
+        if (context.settings().spare()
+                && !featureLevel.isAtLeast(FeatureLevel.LEVEL_5)
+                && roster.members().stream()
+                        .noneMatch(member ->
+                                member.name().equals(context.settings().name())
+                                        && !member.state().isDeparted())) {
+            setWaitCause("--spare needs release 0.7.0 on every member; finish the upgrade");
+        } else {
+            acceptRoster(roster, featureLevel);
         }
     }
 

@@ -7,6 +7,7 @@ import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeTokens;
 import dev.tessaline.core.ring.RackBalance;
 import dev.tessaline.core.ring.TokenAllocator;
+import dev.tessaline.core.ring.TokenChoices;
 import dev.tessaline.core.ring.TokenMap;
 import dev.tessaline.core.ring.TokenSetAllocator;
 import dev.tessaline.core.ring.TokenSets;
@@ -21,12 +22,20 @@ public final class JoinTokens {
 
     static Function<NodeId, NodeTokens> createChooser(NodeSettings settings, List<Member> members, int rack)
             throws AdminException {
+        if (settings.spare()) {
+            return _ -> TokenChoices.NONE;
+        }
         TokenSetAllocator allocator = new TokenSetAllocator(members, rack, settings.tokenLimit());
         if (!allocator.isRackGrouped()) {
             checkIndependentSettings(settings);
             return id -> TokenAllocator.chooseTokens(TokenMap.of(members), id, rack, settings.tokenLimit());
         }
         Member predecessor = findPredecessor(settings, members, rack);
+        if (predecessor != null && predecessor.state().isStandby()) {
+            throw new AdminException(
+                    "--replace must name a member with tokens, but %s is %s; start this node with --spare, or with neither option to add it to the rack"
+                            .formatted(predecessor.name(), predecessor.state()));
+        }
         if (predecessor != null && !(predecessor.tokens() instanceof TokenSets)) {
             throw new AdminException(
                     "--replace needs replica groups, but %s still has independent tokens; start this node with that --name, or wait until the rebalance of rack %s has converted it"

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NameConflictResolver {
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
-    private static final Comparator<Member> RANK = Comparator.comparing(
-                    (Member member) -> member.state().isStaying())
+    private static final Comparator<Member> RANK = Comparator.comparing(NameConflictResolver::keepsName)
+            .thenComparing(member -> member.state().isStaying())
             .thenComparing(member -> member.state() == NodeState.NORMAL)
             .thenComparing(Member::id);
 
@@ -38,13 +38,17 @@ public final class NameConflictResolver {
         return members.stream()
                 .filter(other ->
                         other.name().equals(member.name()) && !other.id().equals(member.id()))
-                .filter(other -> other.state().isStaying() && RANK.compare(other, member) > 0)
+                .filter(other -> keepsName(other) && RANK.compare(other, member) > 0)
                 .max(RANK)
                 .orElse(null);
     }
 
     public static String describeConflict(Member winner) {
         return "name %s belongs to another member, at %s".formatted(winner.name(), winner.address());
+    }
+
+    private static boolean keepsName(Member member) {
+        return member.state().isStaying() || member.state().isStandby();
     }
 
     void start() {
@@ -55,7 +59,7 @@ public final class NameConflictResolver {
     /** A winner that is DOWN may never return, so this node stays until it does. */
     private void leaveIfOutranked() {
         Member local = membership.getMember(context.localProcess().getNodeId());
-        if (publishing || local == null || !local.state().isStaying()) {
+        if (publishing || local == null || !keepsName(local)) {
             return;
         }
         Member winner = findWinner(membership.getMembers(), local);

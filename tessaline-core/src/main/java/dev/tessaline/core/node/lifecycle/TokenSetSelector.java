@@ -39,7 +39,9 @@ final class TokenSetSelector {
     void start() {
         int weight = getLocalMember().tokens().getWeight();
         replacement.start(this::updateSelection);
-        if (weight != context.settings().weight() && context.settings().replacedName() == null) {
+        if (weight != context.settings().weight()
+                && context.settings().replacedName() == null
+                && !context.settings().spare()) {
             context.getLog()
                     .warn(
                             "--weight is %d, but this member has weight %d; the option applies when a node first takes token sets"
@@ -72,7 +74,8 @@ final class TokenSetSelector {
     }
 
     private void publishSets(@Nullable TokenSets sets) {
-        if (sets == null || publishing) {
+        // A spare keeps the sets that it has inherited, or waits as a spare again.
+        if (sets == null || publishing || getLocalMember().isSuccessor()) {
             return;
         }
         publishing = true;

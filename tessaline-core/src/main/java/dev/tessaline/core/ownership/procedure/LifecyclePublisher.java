@@ -11,7 +11,7 @@ import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Publishes NORMAL when a join is complete, and LEFT when a leave is. Confined to the control loop. */
+/** Publishes NORMAL when a join is complete, LEFT when a leave is, and SPARE when a node that is OUT holds nothing. Confined to the control loop. */
 final class LifecyclePublisher {
     private final OwnershipContext context;
     private final RangeTable table;
@@ -43,14 +43,20 @@ final class LifecyclePublisher {
                 && table.getActiveRanges().stream().allMatch(range -> range.isVoting() || !range.isLocalTarget())
                 && !context.clusterView()
                         .getTokenMap()
-                        .hasLostTokens(context.process().node())) {
+                        .hasLostTokens(context.process().node())
+                && !hasRemainingPredecessor()) {
             // The loser of a token set has no ranges to wait for until it has claimed another.
             publishTransition(NodeState.NORMAL);
-        } else if (state == NodeState.LEAVING
+        } else if ((state == NodeState.LEAVING || state == NodeState.OUT)
                 && table.getRanges().stream().allMatch(range -> range.isIdle() && range.getStage() == Stage.NONE)) {
             // A range stays active while it has a copy, an open claim or no successor, or has this node as its target.
-            publishTransition(NodeState.LEFT);
+            publishTransition(state == NodeState.OUT ? NodeState.SPARE : NodeState.LEFT);
         }
+    }
+
+    private boolean hasRemainingPredecessor() {
+        Member local = context.clusterView().getMember(context.process().node());
+        return local != null && local.findRemainingPredecessor(context.clusterView()) != null;
     }
 
     private @Nullable NodeState getPublishedState() {

@@ -7,21 +7,27 @@ import dev.tessaline.core.ownership.message.RangeReport;
 import dev.tessaline.core.ownership.message.RangeRequest;
 import dev.tessaline.core.ownership.peer.OwnerLocator;
 import dev.tessaline.core.ownership.peer.RangeClient;
+import dev.tessaline.core.ownership.persistence.Stage;
 import dev.tessaline.core.ownership.state.LocalRange;
 import dev.tessaline.core.ownership.state.OwnershipContext;
 import dev.tessaline.core.ownership.state.RangeWork;
 import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ownership.status.OwnershipEvent;
 import dev.tessaline.core.ownership.status.WaitCause;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets the target of a range watch its rack's owner, and starts a takeover if the rack has none. Silence alone is never
- * a reason. A wrong decision costs a transfer but no safety, because a takeover fences the old owner.
+ * Lets the target of a range watch its rack's owner, and starts a takeover if the rack has none. Silence is a reason
+ * only once healing has excluded the owner. A wrong decision costs a transfer but no safety, because a takeover fences the old owner.
  */
 final class TakeoverTrigger implements RangeProcedure {
     private static final Duration NON_VOTING_OWNER_TIMEOUT = Duration.ofSeconds(15);
+
+    /** Several gossip rounds. */
+    private static final Duration COMPETING_CLAIM_DELAY = Duration.ofSeconds(5);
 
     private final OwnershipContext context;
     private final RangeClient client;
@@ -51,9 +57,17 @@ final class TakeoverTrigger implements RangeProcedure {
                 ? range.isFenced()
                         || (range.getRole() == Role.NONE && pollForLostOwner(range))
                         || awaitOrphanedHandoff(range)
+                        || awaitExcludedOwner(range)
                 : awaitOwnFormerHandoff(range)) {
             boolean witnessesVote = awaitVotingWitnesses(range);
-            if (predecessorDelay.awaitDelay(range, MoveKind.TAKEOVER) && witnessesVote && awaitPendingNode(range)) {
+            if (predecessorDelay.awaitDelay(range, MoveKind.TAKEOVER)
+                    && witnessesVote
+                    && awaitPendingNode(range)
+                    && awaitCompetingClaim(range)) {
+                if (range.getRole() == Role.PENDING && isOwnerExcluded(range)) {
+                    // As for an owner that has departed, but only now that the witnesses can replace the partial copy.
+                    range.setStage(Stage.NONE);
+                }
                 context.events()
                         .recordEvent(
                                 OwnershipEvent.TAKEOVER_STARTED,
@@ -93,6 +107,40 @@ final class TakeoverTrigger implements RangeProcedure {
             return false;
         }
         return range.getWork().awaitTimeout(RangeWork.Timeout.NON_VOTING_OWNER, NON_VOTING_OWNER_TIMEOUT);
+    }
+
+    /** An owner that has returned hands the range off instead. Two fenced racks would leave no quorum. */
+    private boolean awaitExcludedOwner(LocalRange range) {
+        NodeId owner = range.getEntry().owner();
+        if (!isOwnerExcluded(range)
+                || context.clusterView().isUp(owner)
+                || !client.isSilent(range, owner)
+                || context.getWitnessRacks().stream().anyMatch(range.getDescriptor()::isFenced)) {
+            range.getWork().resetTimeout(RangeWork.Timeout.EXCLUDED_OWNER);
+            return false;
+        }
+        return range.getWork()
+                .awaitTimeout(
+                        RangeWork.Timeout.EXCLUDED_OWNER, context.settings().handoffDelay());
+    }
+
+    private boolean isOwnerExcluded(LocalRange range) {
+        Member owner = context.findPeer(range.getEntry().owner());
+        return owner != null && owner.state().isStandby();
+    }
+
+    /** An owner that returns can see the claim of its successor before gossip shows that it is no longer the target. */
+    private boolean awaitCompetingClaim(LocalRange range) {
+        boolean competing = range.getRole() == Role.OWNER
+                && range.getDescriptor().claims().stream()
+                        .anyMatch(claim -> claim.rack() == context.rack()
+                                && !context.isLocal(claim.node())
+                                && !context.isDeparted(claim.node()));
+        if (!competing || range.getWork().awaitTimeout(RangeWork.Timeout.COMPETING_CLAIM, COMPETING_CLAIM_DELAY)) {
+            return true;
+        }
+        range.getWork().waitFor(MoveKind.TAKEOVER, WaitCause.TAKEOVER, range.target);
+        return false;
     }
 
     /** Only the pending node can tell that its process has ended, so it makes the claim even if it is no longer the target. */

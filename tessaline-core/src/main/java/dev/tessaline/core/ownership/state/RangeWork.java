@@ -24,6 +24,8 @@ public final class RangeWork {
         UNKNOWN_OWNER,
         NON_VOTING_OWNER,
         SILENT_OWNER,
+        EXCLUDED_OWNER,
+        COMPETING_CLAIM,
         BLOCKED_CLAIM,
         RECOVERY_DELAY
     }

@@ -1,0 +1,99 @@
+package dev.tessaline.core.healing;
+
+import dev.tessaline.core.messaging.MemberPoll;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenMap;
+import dev.tessaline.core.ring.TokenRange;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Asks the members whose consent an exclusion needs. Confined to the control loop. */
+final class ConsentClient {
+    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
+
+    private final HealingContext context;
+    private final HealingPolicy policy;
+    private final MemberPoll<ConsentServer.Request, ConsentServer.Reply> poll;
+
+    ConsentClient(HealingContext context, HealingPolicy policy) {
+        this.context = context;
+        this.policy = policy;
+        this.poll = new MemberPoll<>(context.environment(), context.rpc(), ConsentServer.REQUEST_CONSENT, POLL_TIMEOUT);
+    }
+
+    /**
+     * Runs {@code onConsent} if both witnesses of every range of {@code subject} consent, and for a {@code spread} every
+     * receiver too. Otherwise passes a clause with the cause to {@code onRefusal}.
+     */
+    void requestConsent(Member subject, boolean spread, Runnable onConsent, Consumer<String> onRefusal) {
+        RangeSet ranges = policy.findRanges(subject);
+        List<Integer> racks = IntStream.range(0, Member.RACK_COUNT)
+                .filter(rack -> spread || rack != subject.rack())
+                .boxed()
+                .toList();
+        List<Member> members = listMembersToAsk(policy.createSpreadMap(subject), ranges, racks).stream()
+                .filter(member -> !member.id().equals(subject.id()))
+                .toList();
+        long startNanos = context.getTimeNanos();
+        poll.collectReplies(members, new ConsentServer.Request(subject.id(), spread), replies -> {
+            Optional<String> refusal = racks.stream()
+                    .flatMap(rack ->
+                            findRefusal(
+                                    members.stream()
+                                            .filter(member -> member.rack() == rack)
+                                            .toList(),
+                                    ranges,
+                                    replies)
+                                    .stream())
+                    .findFirst();
+            if (context.getTimeNanos() - startNanos > 2 * POLL_TIMEOUT.toNanos()) {
+                onRefusal.accept("the replies are outdated");
+            } else {
+                refusal.ifPresentOrElse(onRefusal, onConsent);
+            }
+        });
+    }
+
+    /** Lists the targets of {@code ranges}, and the nodes that may still be handing a part of them off. */
+    private List<Member> listMembersToAsk(TokenMap tokenMap, RangeSet ranges, List<Integer> racks) {
+        Set<NodeId> ids = new TreeSet<>();
+        racks.forEach(rack ->
+                ranges.getRanges().forEach(range -> tokenMap.forEachTarget(range, rack, (_, id) -> ids.add(id))));
+        tokenMap.getPendingRanges().stream()
+                .filter(pending -> racks.contains(pending.rack())
+                        && !ranges.intersect(RangeSet.of(pending.range())).isEmpty())
+                .forEach(pending -> ids.add(pending.source()));
+        return ids.stream()
+                .flatMap(id -> Stream.ofNullable(context.membership().getMember(id)))
+                .toList();
+    }
+
+    private static Optional<String> findRefusal(
+            List<Member> rackMembers, RangeSet ranges, Map<NodeId, ConsentServer.Reply> replies) {
+        List<TokenRange> consentedRanges = new ArrayList<>();
+        String refusal = "a range has no voting replica in one rack";
+        for (Member member : rackMembers) {
+            ConsentServer.Reply reply = replies.get(member.id());
+            if (reply == null) {
+                refusal = member.name() + " does not answer";
+            } else if (!reply.refusal().isEmpty()) {
+                refusal = "%s refuses, because %s".formatted(member.name(), reply.refusal());
+            } else {
+                consentedRanges.addAll(reply.ranges().getRanges());
+            }
+        }
+        return !ranges.isEmpty() && RangeSet.of(consentedRanges).containsAll(ranges)
+                ? Optional.empty()
+                : Optional.of(refusal);
+    }
+}

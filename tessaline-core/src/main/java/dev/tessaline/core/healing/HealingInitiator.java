@@ -1,0 +1,244 @@
+package dev.tessaline.core.healing;
+
+import dev.tessaline.core.health.Problem;
+import dev.tessaline.core.health.ProblemKind;
+import dev.tessaline.core.liveness.MembershipService;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.NodeTokens;
+import dev.tessaline.core.ring.TokenAllocator;
+import dev.tessaline.core.ring.TokenSetAllocator;
+import dev.tessaline.core.runtime.Metrics;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Excludes members of the local rack. A standby member first joins with the subject's tokens, which changes no target,
+ * and excludes the subject once gossip has spread that. A NORMAL member only excludes it, so that its ranges spread. Each
+ * step needs fresh consent. Gossip holds all the state, so a restart needs no handling. Confined to the control loop.
+ */
+final class HealingInitiator {
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+
+    /** A member that saw the exclusion before the successor would regard the tokens as vacant. */
+    private static final Duration ANNOUNCEMENT_DELAY = Duration.ofSeconds(3);
+
+    /** How much longer each initiator waits than the one before it, which may be unable to act. */
+    private static final Duration TURN_DURATION = Duration.ofSeconds(20);
+
+    /** The evidence of a witness lags behind the DOWN verdict by less than this. */
+    private static final Duration BLOCKED_THRESHOLD = Duration.ofSeconds(15);
+
+    private final HealingContext context;
+    private final MembershipService membership;
+    private final HealingPolicy policy;
+    private final ConsentClient consent;
+    private final int tokenLimit;
+    private final Metrics.Counter startedCount;
+    private final Map<NodeId, Attempt> attemptsBySubject = new TreeMap<>();
+
+    /** Whether a check is scheduled, or a step is running that schedules one. */
+    private boolean active;
+
+    private static final class Attempt {
+        final long dueNanos;
+        long requestNanos;
+
+        @Nullable
+        String refusal;
+
+        Attempt(long dueNanos) {
+            this.dueNanos = dueNanos;
+            this.requestNanos = dueNanos;
+        }
+    }
+
+    HealingInitiator(HealingContext context, HealingPolicy policy, int tokenLimit) {
+        this.context = context;
+        this.membership = context.membership();
+        this.policy = policy;
+        this.consent = new ConsentClient(context, policy);
+        this.tokenLimit = tokenLimit;
+        this.startedCount = context.environment()
+                .metrics()
+                .registerCounter("healing_started", "Members that this node has excluded");
+    }
+
+    /** Begins the periodic checks if there may be anything to do. */
+    void requestCheck() {
+        Member local = context.getLocalMember();
+        if (!active
+                && (local.isSuccessor()
+                        || isInEmptyRack(local)
+                        || policy.getSubjects().stream().anyMatch(subject -> subject.rack() == local.rack()))) {
+            scheduleCheck(CHECK_INTERVAL);
+        } else if (!active) {
+            attemptsBySubject.clear();
+        }
+    }
+
+    Optional<Problem> findBlockedAttempt(String localName) {
+        return attemptsBySubject.entrySet().stream()
+                .filter(entry -> entry.getValue().refusal != null
+                        && context.getTimeNanos() - entry.getValue().dueNanos > BLOCKED_THRESHOLD.toNanos())
+                .findFirst()
+                .map(entry -> new Problem(
+                        ProblemKind.MOVE_BLOCKED,
+                        localName,
+                        "%s cannot heal %s: %s"
+                                .formatted(
+                                        localName,
+                                        Objects.requireNonNull(membership.getMember(entry.getKey()))
+                                                .name(),
+                                        entry.getValue().refusal),
+                        "restart the node that is DOWN, or remove that cause"));
+    }
+
+    private void scheduleCheck(Duration delay) {
+        active = true;
+        context.environment().loop().schedule(delay, this::runCheck);
+    }
+
+    private void runCheck() {
+        Member local = context.getLocalMember();
+        Member predecessor = local.findRemainingPredecessor(membership);
+        List<Member> dueSubjects = updateAttempts(local);
+        if (predecessor != null) {
+            finishReplacement(predecessor);
+        } else if (local.isSuccessor() && membership.getTokenMap().hasLostTokens(local.id())) {
+            releaseTokens("another node has taken them");
+        } else if (isInEmptyRack(local)) {
+            joinEmptyRack(local);
+        } else if (!dueSubjects.isEmpty()) {
+            beginExclusion(dueSubjects.getFirst(), local.state() == NodeState.NORMAL);
+        } else {
+            active = false;
+            requestCheck();
+        }
+    }
+
+    /** Returns the subjects for which it is this node's turn, beginning with the one that it has not tried for longest. */
+    private List<Member> updateAttempts(Member local) {
+        long nowNanos = context.getTimeNanos();
+        Map<NodeId, Attempt> previousAttempts = new HashMap<>(attemptsBySubject);
+        attemptsBySubject.clear();
+        List<Member> dueSubjects = new ArrayList<>();
+        for (Member subject : policy.isSuspended() ? List.<Member>of() : policy.getSubjects()) {
+            int turn = subject.rack() == local.rack() && isDue(subject)
+                    ? policy.listInitiators(subject).indexOf(local)
+                    : -1;
+            if (turn >= 0) {
+                Attempt attempt = previousAttempts.getOrDefault(subject.id(), new Attempt(nowNanos));
+                attemptsBySubject.put(subject.id(), attempt);
+                if (nowNanos - attempt.dueNanos >= turn * TURN_DURATION.toNanos()) {
+                    dueSubjects.add(subject);
+                }
+            }
+        }
+        dueSubjects.sort(Comparator.comparingLong(subject -> getAttempt(subject).requestNanos - nowNanos));
+        return dueSubjects;
+    }
+
+    private Attempt getAttempt(Member subject) {
+        return Objects.requireNonNull(attemptsBySubject.get(subject.id()));
+    }
+
+    /** It is false once the subject has restarted or has changed otherwise. */
+    private boolean isDue(Member subject) {
+        return policy.getSubjects().contains(subject)
+                && policy.assessOutage(subject).reason() == HealingWait.CONSENT;
+    }
+
+    private void beginExclusion(Member subject, boolean spread) {
+        Attempt attempt = getAttempt(subject);
+        attempt.requestNanos = context.getTimeNanos();
+        Runnable onConsent = () -> {
+            attempt.refusal = null;
+            if (!isDue(subject) || !policy.listInitiators(subject).contains(context.getLocalMember())) {
+                scheduleCheck(CHECK_INTERVAL);
+            } else if (spread) {
+                excludeMember(subject, "its ranges spread over its rack");
+            } else {
+                context.environment()
+                        .log()
+                        .info("taking the tokens of %s, which is unreachable".formatted(subject.name()));
+                membership.publishChange(
+                        local -> local.state().isStandby() ? local.succeed(subject) : local,
+                        _ -> scheduleCheck(ANNOUNCEMENT_DELAY));
+            }
+        };
+        consent.requestConsent(subject, spread, onConsent, refusal -> {
+            attempt.refusal = refusal;
+            scheduleCheck(RETRY_INTERVAL);
+        });
+    }
+
+    private void finishReplacement(Member predecessor) {
+        Consumer<String> onRefusal = refusal -> {
+            // A competing spare may have excluded the predecessor. The token map then decides between the two.
+            if (context.getLocalMember().findRemainingPredecessor(membership) == null) {
+                scheduleCheck(CHECK_INTERVAL);
+            } else {
+                releaseTokens(refusal);
+            }
+        };
+        consent.requestConsent(
+                predecessor,
+                false,
+                () -> {
+                    if (isDue(predecessor) && context.getLocalMember().isSuccessor()) {
+                        excludeMember(predecessor, "this node rebuilds its ranges");
+                    } else {
+                        onRefusal.accept("healing of %s is no longer due".formatted(predecessor.name()));
+                    }
+                },
+                onRefusal);
+    }
+
+    private void excludeMember(Member subject, String consequence) {
+        membership.publishExclusion(subject.id(), context.getUnixMinute(), failure -> {
+            if (failure == null) {
+                startedCount.increment();
+                context.environment()
+                        .log()
+                        .warn("healing has excluded %s, which is unreachable; %s"
+                                .formatted(subject.name(), consequence));
+            }
+            scheduleCheck(RETRY_INTERVAL);
+        });
+    }
+
+    private void releaseTokens(String cause) {
+        context.environment().log().info("releasing the inherited tokens: " + cause);
+        membership.publishChange(
+                local -> local.isSuccessor() ? local.withState(NodeState.OUT) : local,
+                _ -> scheduleCheck(RETRY_INTERVAL));
+    }
+
+    private boolean isInEmptyRack(Member local) {
+        return local.state().isStandby() && membership.getTokenMap().getNodeCount(local.rack()) == 0;
+    }
+
+    /** Concurrent departures can leave a rack with standby members alone, and then no range has a target in it. */
+    private void joinEmptyRack(Member local) {
+        TokenSetAllocator allocator = new TokenSetAllocator(membership.getMembers(), local.rack(), tokenLimit);
+        NodeTokens tokens = allocator.isRackGrouped()
+                ? allocator.chooseSets(1)
+                : TokenAllocator.chooseTokens(membership.getTokenMap(), local.id(), local.rack(), tokenLimit);
+        context.environment().log().info("joining, because no member of this rack has tokens");
+        membership.publishChange(
+                member -> member.state().isStandby() ? member.joinWith(tokens) : member,
+                _ -> scheduleCheck(RETRY_INTERVAL));
+    }
+}

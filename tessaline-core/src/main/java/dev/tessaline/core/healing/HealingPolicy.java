@@ -1,0 +1,195 @@
+package dev.tessaline.core.healing;
+
+import dev.tessaline.core.liveness.MembershipService;
+import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.ring.HealingRecord;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenMap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides from the local view whether a member that is DOWN, the <b>subject</b>, may be excluded, and by whom. Confined
+ * to the control loop.
+ */
+final class HealingPolicy {
+    private static final double MAX_DOWN_FRACTION = 0.02;
+    private static final double MAX_DOWN_FRACTION_OF_RACK = 0.05;
+    private static final int MAX_INITIATOR_COUNT = 3;
+
+    private final HealingContext context;
+    private final MembershipService membership;
+    private List<Member> subjects = List.of();
+    private HealingRecord latestPause = HealingRecord.NONE;
+    private boolean manyNodesDown;
+
+    /** When this process started, or healing was last paused or suspended. No earlier time counts toward a delay. */
+    private long graceStartNanos;
+
+    HealingPolicy(HealingContext context) {
+        this.context = context;
+        this.membership = context.membership();
+        this.graceStartNanos = context.getTimeNanos();
+    }
+
+    /** Must follow each change of the view. */
+    void updateView() {
+        if (isSuspended()) {
+            graceStartNanos = context.getTimeNanos();
+        }
+        int[] activeCounts = new int[Member.RACK_COUNT];
+        List<Member> downMembers = new ArrayList<>();
+        latestPause = HealingRecord.NONE;
+        for (Member member : membership.getMembers()) {
+            if (HealingRecord.PAUSE_ORDER.compare(member.healing(), latestPause) > 0) {
+                latestPause = member.healing();
+            }
+            if (member.isActive()) {
+                activeCounts[member.rack()]++;
+                if (!membership.isUp(member.id())) {
+                    downMembers.add(member);
+                }
+            }
+        }
+        subjects = downMembers;
+        manyNodesDown = membership.isIsolated()
+                || isAboveFraction(subjects.size(), IntStream.of(activeCounts).sum(), MAX_DOWN_FRACTION)
+                || IntStream.range(0, Member.RACK_COUNT)
+                        .anyMatch(rack -> isAboveFraction(
+                                subjects.stream()
+                                        .filter(subject -> subject.rack() == rack)
+                                        .count(),
+                                activeCounts[rack],
+                                MAX_DOWN_FRACTION_OF_RACK));
+    }
+
+    private static boolean isAboveFraction(long downCount, int memberCount, double fraction) {
+        return downCount > 1 && downCount > fraction * memberCount;
+    }
+
+    List<Member> getSubjects() {
+        return subjects;
+    }
+
+    HealingRecord getLatestPause() {
+        return latestPause;
+    }
+
+    boolean isSuspended() {
+        return manyNodesDown || latestPause.paused();
+    }
+
+    /** Returns what forbids the exclusion of {@code subject} however long it has been DOWN, or null. */
+    @Nullable
+    HealingWait findObstacle(Member subject) {
+        if (!context.localProcess().isActive(FeatureLevel.LEVEL_5)) {
+            return HealingWait.FEATURE_LEVEL;
+        }
+        if (isSuspended()) {
+            return latestPause.paused() ? HealingWait.PAUSED : HealingWait.MANY_NODES_DOWN;
+        }
+        List<Member> otherSuccessors = membership.getMembers().stream()
+                .filter(member -> member.isSuccessor()
+                        && membership.isUp(member.id())
+                        && !member.healing().predecessor().equals(subject.id()))
+                .toList();
+        long announcedCount = otherSuccessors.stream()
+                .filter(member -> member.findRemainingPredecessor(membership) != null)
+                // Of two spares that announce at once, only one must give way.
+                .filter(member -> precedes(member, subject))
+                .count();
+        long rebuildingCount = otherSuccessors.stream()
+                .filter(member -> member.findRemainingPredecessor(membership) == null)
+                .count();
+        if (countRecentExclusions() + announcedCount >= context.settings().dailyLimit()) {
+            return HealingWait.DAILY_LIMIT;
+        }
+        return rebuildingCount + announcedCount >= context.settings().concurrencyLimit()
+                ? HealingWait.CONCURRENCY_LIMIT
+                : null;
+    }
+
+    private static boolean precedes(Member successor, Member subject) {
+        return successor.healing().predecessor().compareTo(subject.id()) < 0;
+    }
+
+    int countRecentExclusions() {
+        int nowMinute = context.getUnixMinute();
+        return membership.getMembers().stream()
+                .mapToInt(member -> member.healing().countRecentExclusions(nowMinute))
+                .sum();
+    }
+
+    /** Returns how much longer {@code subject} must stay away, given evidence that it has done so for {@code duration}. */
+    Duration computeRemainingDelay(Member subject, boolean spread, Duration duration) {
+        long graceNanos = isSuspended() ? 0 : context.getTimeNanos() - graceStartNanos;
+        Duration required = context.settings().getRequiredDelay(membership.hasAnnouncedStop(subject.id()), spread);
+        return Duration.ofNanos(Math.max(0, required.toNanos() - Math.min(graceNanos, duration.toNanos())));
+    }
+
+    /** Returns the state of {@code subject}. Its reason is {@link HealingWait#CONSENT} once an initiator may act. */
+    HealingStatus.Outage assessOutage(Member subject) {
+        List<Member> initiators = listInitiators(subject);
+        boolean spread = initiators.stream().allMatch(member -> member.state() == NodeState.NORMAL);
+        Duration downDuration = context.peers().getDownDuration(subject.id());
+        Duration remainingDelay = computeRemainingDelay(subject, spread, downDuration);
+        HealingWait reason = findObstacle(subject);
+        if (reason == null) {
+            reason = initiators.isEmpty()
+                    ? HealingWait.NO_SUCCESSOR
+                    : remainingDelay.isZero()
+                            ? HealingWait.CONSENT
+                            : membership.hasAnnouncedStop(subject.id())
+                                    ? HealingWait.ANNOUNCED_STOP
+                                    : spread ? HealingWait.NO_SPARE : HealingWait.DELAY;
+        }
+        return new HealingStatus.Outage(subject, downDuration, remainingDelay, reason);
+    }
+
+    /**
+     * Returns the UP members that may exclude {@code subject}, in the order in which they try: the one that has taken its
+     * tokens, or else its rack's standby members, or else NORMAL ones. No spare replaces a subject that is no target.
+     */
+    List<Member> listInitiators(Member subject) {
+        List<Member> members = membership.getMembers().stream()
+                .filter(member -> member.rack() == subject.rack() && membership.isUp(member.id()))
+                .toList();
+        boolean target = subject.state().isStaying() && membership.getTokenMap().getOwnership(subject.id()) > 0;
+        return Stream.<Predicate<Member>>of(
+                        member -> subject.equals(member.findRemainingPredecessor(membership)),
+                        member -> target && member.state().isStandby(),
+                        member -> member.state() == NodeState.NORMAL)
+                .map(condition -> members.stream()
+                        .filter(condition)
+                        .sorted(Comparator.comparing(Member::state))
+                        .limit(MAX_INITIATOR_COUNT)
+                        .toList())
+                .filter(initiators -> !initiators.isEmpty())
+                .findFirst()
+                .orElse(List.of());
+    }
+
+    /** Returns the ranges whose other owners must consent. Those of a subject that has lost its tokens are the winner's. */
+    RangeSet findRanges(Member subject) {
+        TokenMap tokenMap = membership.getTokenMap();
+        RangeSet ranges = tokenMap.getTokenRanges(subject.id());
+        if (!ranges.isEmpty() || tokenMap.getNodeCount(subject.rack()) == 0) {
+            return ranges;
+        }
+        long[] tokens = subject.tokens().computeTokens(subject.id());
+        return tokenMap.getTokenRanges(tokenMap.getTarget(tokens.length == 0 ? 0 : tokens[0], subject.rack()));
+    }
+
+    /** Returns the token map after the ranges of {@code subject} have spread. */
+    TokenMap createSpreadMap(Member subject) {
+        return membership.getTokenMap().withMember(subject.withState(NodeState.OUT));
+    }
+}
