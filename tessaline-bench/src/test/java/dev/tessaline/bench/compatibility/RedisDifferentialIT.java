@@ -34,6 +34,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,6 +63,15 @@ class RedisDifferentialIT {
             "DEL KEY",
             "UNLINK KEY conditional0",
             "MGET KEY conditional1");
+    private static final List<String> TYPED_COMMANDS = List.of("""
+            SET KEY VALUE OPTION1|SETNX KEY VALUE|GETSET KEY VALUE|APPEND KEY VALUE|INCRBY KEY VALUE|GET KEY|MGET KEY|\
+            STRLEN KEY|GETDEL KEY|GETDEL KEY|GETEX KEY|GETEX KEY PERSIST|GETEX KEY PXAT 4000000000500|\
+            GETRANGE KEY INDEX1 INDEX2|SETRANGE KEY INDEX1 VALUE|INCRBYFLOAT KEY VALUE|DEL KEY|DEL KEY|DEL KEY|\
+            EXISTS KEY|TYPE KEY|PERSIST KEY|EXPIRETIME KEY|PEXPIRETIME KEY|EXPIRE KEY 0 CONDITION|\
+            EXPIREAT KEY TIME CONDITION|PEXPIREAT KEY TIME500 CONDITION|HSET KEY FIELD1 VALUE|\
+            HSET KEY FIELD1 VALUE FIELD2 1|HMSET KEY FIELD1 VALUE|HSETNX KEY FIELD1 VALUE|HDEL KEY FIELD1 FIELD2|\
+            HINCRBY KEY FIELD1 VALUE|HINCRBYFLOAT KEY FIELD1 VALUE|HGET KEY FIELD1|HMGET KEY FIELD1 FIELD2|\
+            HGETALL KEY|HKEYS KEY|HVALS KEY|HLEN KEY|HEXISTS KEY FIELD1|HSTRLEN KEY FIELD1|HSCAN KEY 0""".split("\\|"));
     private static final List<String> VALUES = List.of("1", "-7", "42", "0", "\"\"", "v", "9223372036854775807");
     private static final List<String> SET_OPTIONS = List.of("", "NX", "XX", "GET", "KEEPTTL", "EX 900000", "PXAT 1");
 
@@ -112,6 +122,7 @@ class RedisDifferentialIT {
                     new String(script.readAllBytes(), StandardCharsets.UTF_8)
                             .lines()
                             .filter(line -> !line.isEmpty() && !line.startsWith("#"))
+                            .map(line -> line.replace(" ; ", "\r\n"))
                             .toList());
         }
     }
@@ -139,6 +150,42 @@ class RedisDifferentialIT {
         compareReplies(protocolVersion, Stream.generate(pipelines).limit(200).toList());
     }
 
+    /** Strings and hashes replace each other under the same keys. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void randomTypedPipelinesGetIdenticalReplies(int protocolVersion) throws IOException {
+        SplittableRandom random = new SplittableRandom(protocolVersion);
+        Supplier<String> pipelines =
+                () -> Stream.generate(() -> createTypedCommand(random, "typed" + random.nextInt(2)))
+                        .limit(40)
+                        .collect(Collectors.joining("\r\n"));
+        compareReplies(protocolVersion, Stream.generate(pipelines).limit(200).toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void randomTransactionsGetIdenticalReplies(int protocolVersion) throws IOException {
+        SplittableRandom random = new SplittableRandom(protocolVersion);
+        List<String> prefixes = List.of("", "", "WATCH block\r\n", "WATCH block\r\nSET block 1\r\n");
+        Supplier<String> blocks = () -> Stream.generate(() -> createTypedCommand(random, "block"))
+                .limit(1 + random.nextInt(8))
+                .collect(Collectors.joining("\r\n", pickElement(random, prefixes) + "MULTI\r\n", "\r\nEXEC"));
+        Supplier<String> pipelines = () -> Stream.generate(blocks).limit(3).collect(Collectors.joining("\r\n"));
+        compareReplies(protocolVersion, Stream.generate(pipelines).limit(100).toList());
+    }
+
+    /** The expected digits are those of x86, on which a long double has 64 significant bits. */
+    @Test
+    @EnabledOnOs(architectures = "amd64")
+    void randomFloatsHaveIdenticalRoundingErrors() throws IOException {
+        SplittableRandom random = new SplittableRandom(1);
+        Supplier<String> commands = () -> "INCRBYFLOAT float %d.%de%d"
+                .formatted(random.nextInt(-999, 999), random.nextLong(Long.MAX_VALUE), random.nextInt(-20, 20));
+        Supplier<String> pipelines =
+                () -> Stream.generate(commands).limit(4).collect(Collectors.joining("\r\n", "DEL float\r\n", ""));
+        compareReplies(2, Stream.generate(pipelines).limit(300).toList());
+    }
+
     @Test
     void scanFindsTheSameKeys() throws IOException {
         compareReplies(
@@ -158,6 +205,20 @@ class RedisDifferentialIT {
             command.append(' ').append(pickElement(random, random.nextInt(4) == 0 ? KEYS : ARGUMENTS));
         }
         return command.toString();
+    }
+
+    private static String createTypedCommand(SplittableRandom random, String key) {
+        return pickElement(random, TYPED_COMMANDS)
+                .replace("KEY ", key + " ")
+                .replaceFirst(" KEY$", " " + key)
+                .replace("VALUE", pickElement(random, VALUES))
+                .replace("OPTION1", pickElement(random, List.of("", "NX", "XX", "GET", "KEEPTTL", "PXAT 1")))
+                .replace("CONDITION", pickElement(random, List.of("", "NX", "XX", "GT", "LT", "XX LT")))
+                .replace(" TIME", " " + (4_000_000_000L + random.nextInt(3)))
+                .replace("INDEX1", Integer.toString(random.nextInt(-4, 5)))
+                .replace("INDEX2", Integer.toString(random.nextInt(-4, 5)))
+                .replace("FIELD1", "f" + random.nextInt(3))
+                .replace("FIELD2", "f" + random.nextInt(3));
     }
 
     private static String pickElement(SplittableRandom random, List<String> elements) {

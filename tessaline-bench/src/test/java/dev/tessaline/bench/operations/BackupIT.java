@@ -104,6 +104,53 @@ class BackupIT {
     }
 
     @Test
+    void aHashKeepsItsTypeAndEventTimesInEveryCopy() throws Exception {
+        startCluster(3);
+        List<String> expectedLines = List.of(
+                "{\"key\":\"plain\",\"hash\":[{\"field\":\"a\",\"value\":\"1\"}],\"expires_at_ms\":4000000000000}",
+                ("{\"key\":\"vehicle\",\"hash\":[{\"field\":\"driver\",\"value\":\"ada\"},"
+                                + "{\"field\":\"speed\",\"value\":\"50\",\"event_time_ms\":%d}]}")
+                        .formatted(EVENT_TIME_MILLIS));
+        try (Jedis jedis = connect(cluster.getNode(0))) {
+            jedis.hset("plain", "a", "1");
+            jedis.pexpireAt("plain", 4_000_000_000_000L);
+            jedis.hset("vehicle", "driver", "ada");
+            reportSpeed(jedis, EVENT_TIME_MILLIS, "50");
+            assertThat(exportLines()).isEqualTo(expectedLines);
+            assertThat(runTessaline("get", "vehicle", formatHostFlag(cluster.getNode(2)))
+                            .assertSuccess())
+                    .isEqualTo("driver\tada\nspeed\t50");
+            runBackup("create").assertSuccess();
+
+            jedis.set("plain", "bad");
+            jedis.hset("vehicle", "extra", "bad");
+            assertThat(runBackup("restore", "--match=*").assertSuccess()).contains("2 keys match, and 2 of them");
+            assertThat(exportLines()).isEqualTo(expectedLines);
+
+            jedis.del("plain", "vehicle");
+            Path file = Files.write(directory.resolve("hashes.jsonl"), expectedLines);
+            runTessaline("import", file, formatHostFlag(cluster.getNode(0))).assertSuccess();
+            assertThat(exportLines()).isEqualTo(expectedLines);
+        }
+        cluster.close();
+        cluster = LocalCluster.start(ClusterSettings.createSmall(directory.resolve("restored")), 3);
+
+        runBackup("restore").assertSuccess();
+
+        assertThat(exportLines()).isEqualTo(expectedLines);
+        try (Jedis jedis = connect(cluster.getNode(0))) {
+            reportSpeed(jedis, EVENT_TIME_MILLIS - 1, "earlier");
+            assertThat(jedis.hget("vehicle", "speed")).isEqualTo("50");
+            reportSpeed(jedis, EVENT_TIME_MILLIS + 1, "later");
+            assertThat(jedis.hget("vehicle", "speed")).isEqualTo("later");
+        }
+        cluster.getNode(0).kill();
+        assertThat(runTessaline("inspect", "--data-dir", cluster.getNode(0).getDataDirectory())
+                        .assertSuccess())
+                .containsPattern("(?m)^plain\t.*\thash\t4000000000000$");
+    }
+
+    @Test
     void anOverwriteIsUndoneWithinItsTimeAndGoodReportsAreReplayed() throws Exception {
         startCluster(3);
         try (Jedis jedis = connect(cluster.getNode(0))) {
@@ -363,6 +410,24 @@ class BackupIT {
                 .hasSize(keys.length)
                 .filteredOn(line -> !line.contains("later"))
                 .isEmpty();
+    }
+
+    private List<String> exportLines() throws Exception {
+        return runTessaline("export", formatHostFlag(cluster.getNode(1)))
+                .assertSuccess()
+                .lines()
+                .filter(line -> line.startsWith("{"))
+                .sorted()
+                .toList();
+    }
+
+    private static void reportSpeed(Jedis jedis, long eventTimeMillis, String speed) {
+        jedis.sendCommand(
+                () -> "HSETNEWER".getBytes(StandardCharsets.UTF_8),
+                "vehicle",
+                Long.toString(eventTimeMillis),
+                "speed",
+                speed);
     }
 
     private void interruptRestore(String activityName) throws Exception {

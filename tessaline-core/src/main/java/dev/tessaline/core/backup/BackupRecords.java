@@ -19,7 +19,9 @@ public final class BackupRecords {
                 ? record
                 : new KeyedValue(
                         record.key(),
-                        record.value().withExtension(new RecordExtension(Version.NONE, extension.writeInfo(), null)));
+                        record.value()
+                                .withExtension(new RecordExtension(
+                                        Version.NONE, extension.writeInfo(), null, extension.valueType())));
     }
 
     /** Returns what a restore of the whole cluster stores for {@code records}. It omits the hidden records of release 0.6.0. */
@@ -55,6 +57,10 @@ public final class BackupRecords {
                         new Version(floorMicros, value.version().writeId()),
                         value.value(),
                         value.expiresAtMillis(),
-                        new RecordExtension(Version.NONE, loadedInfo, null)));
+                        new RecordExtension(
+                                Version.NONE,
+                                loadedInfo,
+                                null,
+                                value.extension().valueType())));
     }
 }

@@ -8,6 +8,7 @@ import dev.tessaline.core.replication.JobUpdate;
 import dev.tessaline.core.replication.KeyState;
 import dev.tessaline.core.replication.UpdateResult;
 import dev.tessaline.core.replication.UpdateTime;
+import dev.tessaline.core.store.HashFields;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
@@ -84,14 +85,13 @@ public final class KeyReplacement extends JobUpdate {
         }
         WriteInfo info = mergeFloors(state, time);
         Version floor = info.floor();
-        if (record.getEventTimeMillis().isEmpty()) {
+        if (record.getEventTimeMillis().isEmpty()
+                && !(value != null && record.isHash() && record.version().hasReportHistory())) {
             // A late report from after --changed-before must still apply.
             long writtenMicros = Math.clamp(selection.maxTimestampMicros(), 0, time.getMicros());
             floor = Version.createFloor(Math.max(floor.timestampMicros(), writtenMicros));
         }
-        KeyState newState = (value == null
-                        ? state.withoutValue(time)
-                        : state.withValue(value, record.expiresAtMillis(), time))
+        KeyState newState = replaceValue(state, value, floor, time)
                 .withWriteInfo(new WriteInfo(
                         floor,
                         info.floorSetByReport()
@@ -102,6 +102,19 @@ public final class KeyReplacement extends JobUpdate {
         return createResult(
                 record.version().hasReportHistory() ? newState.withReportHistory() : newState,
                 (state.getWriteInfo().getFloorMillis() << FLAG_COUNT) | (undated ? UNDATED_FLAG : 0) | REPLACED_FLAG);
+    }
+
+    /** Every field of a hash gets the {@code floor} of the key, so that none admits a report that it has ignored. */
+    private KeyState replaceValue(KeyState state, byte @Nullable [] value, Version floor, UpdateTime time) {
+        if (value == null) {
+            return state.withoutValue(time);
+        }
+        if (!getRecord().isHash()) {
+            return state.withValue(value, getRecord().expiresAtMillis(), time);
+        }
+        HashFields hash = readHash();
+        hash.replaceFloors(floor.timestampMicros() / 1000);
+        return state.withHash(hash, getRecord().expiresAtMillis(), time);
     }
 
     private UpdateResult createResult(KeyState newState, long reply) {

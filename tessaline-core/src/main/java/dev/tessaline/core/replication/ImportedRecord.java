@@ -1,15 +1,22 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.store.ValueType;
 import java.util.OptionalLong;
 
 /**
  * The arguments of IMPORTRECORD.
  *
- * @param eventTimeMillis present for a report
+ * @param eventTimeMillis present for a report. The fields of a hash have their own.
  * @param ticket empty at first, and then that of the last {@link Unconfirmed}
  */
 @SuppressWarnings("ArrayRecordComponent") // Instances are never compared, and nobody modifies the arrays.
-public record ImportedRecord(byte[] value, long expiresAtMillis, OptionalLong eventTimeMillis, byte[] ticket) {
+public record ImportedRecord(
+        byte[] value, long expiresAtMillis, OptionalLong eventTimeMillis, byte[] ticket, ValueType type) {
+    /** Creates the record of a string. */
+    public ImportedRecord(byte[] value, long expiresAtMillis, OptionalLong eventTimeMillis, byte[] ticket) {
+        this(value, expiresAtMillis, eventTimeMillis, ticket, ValueType.STRING);
+    }
+
     /** What became of a record. */
     public sealed interface Outcome {}
 

@@ -1,6 +1,7 @@
 package dev.tessaline.core.replication;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.tessaline.core.store.HashFields;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.RequestId;
@@ -37,6 +38,10 @@ public abstract class JobUpdate implements KeyUpdate, Encodable {
 
     /** Creates a step for the job's {@code record} of {@code key}. */
     protected JobUpdate(Key key, VersionedValue record, @Nullable JobTicket ticket) {
+        if (record.isHash()) {
+            // A malformed hash is rejected here, since apply must not throw.
+            var _ = HashFields.fromBytes(Objects.requireNonNull(record.value()));
+        }
         this.key = key;
         this.record = record;
         this.ticket = ticket;
@@ -45,6 +50,7 @@ public abstract class JobUpdate implements KeyUpdate, Encodable {
                 .putByteArray(key.getBytes())
                 .putByteArray(Objects.requireNonNullElse(record.value(), new byte[0]))
                 .putBoolean(record.isTombstone())
+                .putBoolean(record.isHash())
                 .putLong(record.expiresAtMillis())
                 .putOptionalLong(record.getEventTimeMillis())
                 .getAsLong();
@@ -130,9 +136,17 @@ public abstract class JobUpdate implements KeyUpdate, Encodable {
         return record;
     }
 
+    /** Returns a copy of the hash that the job's record is. */
+    protected final HashFields readHash() {
+        return HashFields.fromBytes(Objects.requireNonNull(record.value()));
+    }
+
     /** Returns whether {@code state} has the value, expiry and event time of the job's record, which has a value. */
     protected final boolean holdsRecord(KeyState state) {
-        return Arrays.equals(state.getValue(), record.value())
+        return state.isHash() == record.isHash()
+                && (record.isHash()
+                        ? state.readHash().hasSameFields(readHash())
+                        : Arrays.equals(state.getValue(), record.value()))
                 && state.getExpiresAtMillis() == record.expiresAtMillis()
                 && state.getWriteInfo().eventTimeMillis().equals(record.getEventTimeMillis());
     }

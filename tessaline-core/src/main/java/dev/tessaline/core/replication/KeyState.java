@@ -1,8 +1,10 @@
 package dev.tessaline.core.replication;
 
 import dev.tessaline.core.store.ChangeHistory;
+import dev.tessaline.core.store.HashFields;
 import dev.tessaline.core.store.RecordExtension;
 import dev.tessaline.core.store.RequestId;
+import dev.tessaline.core.store.ValueType;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteInfo;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** What a {@link KeyUpdate} sees of its key. Immutable; nobody modifies the array of the value. */
 public final class KeyState {
     private final byte @Nullable [] value;
+    private final ValueType type;
     private final long expiresAtMillis;
     private final WriteInfo writeInfo;
     private final boolean reportHistory;
@@ -26,8 +29,14 @@ public final class KeyState {
     record Source(ChangeHistory history, long replicatedRound, long purgedRound, long highestTimestampMicros) {}
 
     private KeyState(
-            byte @Nullable [] value, long expiresAtMillis, WriteInfo writeInfo, boolean reportHistory, Source source) {
+            byte @Nullable [] value,
+            ValueType type,
+            long expiresAtMillis,
+            WriteInfo writeInfo,
+            boolean reportHistory,
+            Source source) {
         this.value = value;
+        this.type = value == null ? ValueType.STRING : type;
         this.expiresAtMillis = expiresAtMillis;
         this.writeInfo = writeInfo;
         this.reportHistory = reportHistory;
@@ -50,16 +59,36 @@ public final class KeyState {
                 Math.max(highestReplicatedRound, version.withoutFlags().timestampMicros()));
         // A tombstone pending erasure has no floor, because another quorum may already find the key absent.
         return version.isPendingErasure()
-                ? new KeyState(null, VersionedValue.NO_EXPIRY, WriteInfo.NONE, false, source)
+                ? new KeyState(null, ValueType.STRING, VersionedValue.NO_EXPIRY, WriteInfo.NONE, false, source)
                 : new KeyState(
-                        base.value(), base.expiresAtMillis(), base.getWriteInfo(), version.hasReportHistory(), source);
+                        base.value(),
+                        base.extension().valueType(),
+                        base.expiresAtMillis(),
+                        base.getWriteInfo(),
+                        version.hasReportHistory(),
+                        source);
     }
 
     public boolean hasValue() {
         return value != null;
     }
 
-    /** Returns null if the key is absent, deleted or expired. */
+    public boolean isHash() {
+        return type == ValueType.HASH;
+    }
+
+    public boolean isString() {
+        return hasValue() && type == ValueType.STRING;
+    }
+
+    /** Returns a copy of the key's hash. If it has none, that is empty, and has the floor of the key. */
+    public HashFields readHash() {
+        return value != null && isHash()
+                ? HashFields.fromBytes(value)
+                : new HashFields(writeInfo.floor().isNone() ? HashFields.NO_TIME : writeInfo.getFloorMillis());
+    }
+
+    /** Returns the bytes of a value of any type, or null if the key is absent, deleted or expired. */
     public byte @Nullable [] getValue() {
         return value;
     }
@@ -125,9 +154,33 @@ public final class KeyState {
         return withWrite(null, VersionedValue.NO_EXPIRY, time);
     }
 
+    /**
+     * Returns the state that holds {@code hash}, or that after a DEL if it is empty. The floor of the key rises to the
+     * highest one in the hash, so only a report that is later than every field replaces it, or revives it after a delete.
+     */
+    public KeyState withHash(HashFields hash, long newExpiresAtMillis, UpdateTime time) {
+        if (hash.isEmpty()) {
+            return withoutValue(time);
+        }
+        long hashFloorMillis = hash.getMaxFloorMillis();
+        boolean later = writeInfo.floor().isNone() || hashFloorMillis > writeInfo.getFloorMillis();
+        var info = new WriteInfo(
+                Version.max(writeInfo.floor(), Version.createFloor(hashFloorMillis * 1000)),
+                later ? hashFloorMillis > time.getMillis() : writeInfo.floorSetByReport(),
+                OptionalLong.empty(),
+                time.now().latestMicros(),
+                OptionalLong.empty());
+        return withContents(
+                hash.toBytes(),
+                ValueType.HASH,
+                newExpiresAtMillis,
+                info,
+                hash.getMaxEventTimeMillis() != HashFields.NO_TIME);
+    }
+
     /** Returns the state with another expiry, and the same floor and event time. */
     public KeyState withExpiry(long newExpiresAtMillis) {
-        return new KeyState(value, newExpiresAtMillis, writeInfo, reportHistory, source);
+        return new KeyState(value, type, newExpiresAtMillis, writeInfo, reportHistory, source);
     }
 
     /** Returns the state that holds {@code report}, from {@link EventTimeWrite#toRecord}, whatever the floor is. */
@@ -141,24 +194,30 @@ public final class KeyState {
                     info.writeTimeMicros(),
                     OptionalLong.empty());
         }
-        return withContents(report.value(), report.expiresAtMillis(), info, true);
+        return withContents(report.value(), ValueType.STRING, report.expiresAtMillis(), info, true);
     }
 
     /** Returns the state with other times. A floor that is lower than the present one admits ignored reports again. */
     public KeyState withWriteInfo(WriteInfo newWriteInfo) {
-        return withContents(value, expiresAtMillis, newWriteInfo, false);
+        return withContents(value, type, expiresAtMillis, newWriteInfo, false);
     }
 
     /** Returns the state of a key that is never forgotten, as if it had held a report. */
     public KeyState withReportHistory() {
-        return withContents(value, expiresAtMillis, writeInfo, true);
+        return withContents(value, type, expiresAtMillis, writeInfo, true);
     }
 
     /** Returns the state without a value that has expired by {@code now}. It keeps the expiry, which delays its purge. */
-    KeyState applyExpiry(TimeBounds now) {
+    public KeyState applyExpiry(TimeBounds now) {
         return hasValue() && Expiry.isExpired(expiresAtMillis, now)
-                ? new KeyState(null, expiresAtMillis, writeInfo, reportHistory, source)
+                ? new KeyState(null, type, expiresAtMillis, writeInfo, reportHistory, source)
                 : this;
+    }
+
+    /** Returns what a read finds, without its version. */
+    public VersionedValue toRecord() {
+        return new VersionedValue(
+                Version.NONE, value, getExpiresAtMillis(), new RecordExtension(Version.NONE, writeInfo, null, type));
     }
 
     ChangeHistory getHistory() {
@@ -171,7 +230,7 @@ public final class KeyState {
                 reportHistory ? ballot.withInheritedHistory() : ballot,
                 value,
                 expiresAtMillis,
-                new RecordExtension(ballot, writeInfo, history));
+                new RecordExtension(ballot, writeInfo, history, type));
     }
 
     private KeyState withWrite(byte @Nullable [] newValue, long newExpiresAtMillis, UpdateTime time) {
@@ -182,13 +241,18 @@ public final class KeyState {
                 OptionalLong.empty(),
                 time.now().latestMicros(),
                 OptionalLong.empty());
-        return withContents(newValue, newExpiresAtMillis, info, false);
+        return withContents(newValue, ValueType.STRING, newExpiresAtMillis, info, false);
     }
 
     private KeyState withContents(
-            byte @Nullable [] newValue, long newExpiresAtMillis, WriteInfo info, boolean addsHistory) {
+            byte @Nullable [] newValue,
+            ValueType newType,
+            long newExpiresAtMillis,
+            WriteInfo info,
+            boolean addsHistory) {
         return new KeyState(
                 newValue,
+                newType,
                 newExpiresAtMillis,
                 info,
                 reportHistory || addsHistory || info.eventTimeMillis().isPresent(),

@@ -17,6 +17,11 @@ public interface KeyUpdate {
         return true;
     }
 
+    /** Returns the length of a value that the update may create although its arguments and the present value are small. */
+    default int getPaddedValueBytes() {
+        return 0;
+    }
+
     /** Returns the expiry that the update may set. While cluster time is only bounded, it decides whether it can run. */
     default Expiry getExpiry() {
         return Expiry.NONE;

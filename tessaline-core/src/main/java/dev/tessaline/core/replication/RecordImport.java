@@ -1,7 +1,10 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.store.HashFields;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.RecordExtension;
+import dev.tessaline.core.store.ValueType;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteInfo;
@@ -16,8 +19,14 @@ public final class RecordImport extends JobUpdate {
     private static final long SKIPPED_REPLY = 0;
     private static final long STORED_REPLY = 1;
 
+    /** For a hash, the latest one of its fields. */
+    private final OptionalLong eventTimeMillis;
+
     private RecordImport(Key key, VersionedValue record, @Nullable JobTicket ticket) {
         super(key, record, ticket);
+        long fieldTimeMillis = record.isHash() ? readHash().getMaxEventTimeMillis() : HashFields.NO_TIME;
+        eventTimeMillis =
+                fieldTimeMillis == HashFields.NO_TIME ? record.getEventTimeMillis() : OptionalLong.of(fieldTimeMillis);
     }
 
     public static RecordImport decode(WireReader reader) {
@@ -38,6 +47,11 @@ public final class RecordImport extends JobUpdate {
                             .formatted(EventTimeWrite.MAX_EVENT_TIME_MILLIS, eventTimeMillis)));
             return;
         }
+        if (record.type() == ValueType.HASH && !isValidHash(record)) {
+            call.onFailure(new RequestException(
+                    RequestException.Kind.ERR, "the value of a hash must be its encoding, and its event_time_ms -1"));
+            return;
+        }
         RecordImport update = decodeUpdate(key, record);
         if (update == null) {
             call.onFailure(new RequestException(
@@ -53,6 +67,15 @@ public final class RecordImport extends JobUpdate {
                         : new ImportedRecord.Unconfirmed(result.value())));
     }
 
+    private static boolean isValidHash(ImportedRecord record) {
+        try {
+            var _ = HashFields.fromBytes(record.value());
+            return record.eventTimeMillis().isEmpty();
+        } catch (WireFormatException _) {
+            return false;
+        }
+    }
+
     /** Returns null if the ticket is invalid. */
     private static @Nullable RecordImport decodeUpdate(Key key, ImportedRecord record) {
         OptionalLong eventTimeMillis = record.eventTimeMillis();
@@ -62,7 +85,11 @@ public final class RecordImport extends JobUpdate {
                                 record.value(),
                                 Expiry.ofUnixTime(record.expiresAtMillis()))
                         .toRecord(0)
-                : new VersionedValue(Version.NONE, record.value(), record.expiresAtMillis());
+                : new VersionedValue(
+                        Version.NONE,
+                        record.value(),
+                        record.expiresAtMillis(),
+                        new RecordExtension(Version.NONE, null, null, record.type()));
         try {
             var update = new RecordImport(
                     key,
@@ -76,13 +103,15 @@ public final class RecordImport extends JobUpdate {
 
     @Override
     public OptionalLong getEventTimeMillis() {
-        return getRecord().getEventTimeMillis();
+        return eventTimeMillis;
     }
 
     @Override
     protected UpdateResult planWrite(KeyState state, UpdateTime time) {
         VersionedValue record = getRecord();
-        OptionalLong eventTimeMillis = record.getEventTimeMillis();
+        if (record.isHash()) {
+            return planHashWrite(state, time);
+        }
         KeyState newState;
         if (eventTimeMillis.isEmpty()) {
             // An equal value is written too, since it must reject the reports from before the import.
@@ -94,12 +123,42 @@ public final class RecordImport extends JobUpdate {
         } else {
             newState = state.withReport(record);
         }
+        return createStoredResult(newState, time);
+    }
+
+    /** A hash without reports replaces the key. One with reports is merged into it, since its senders may be running. */
+    private UpdateResult planHashWrite(KeyState state, UpdateTime time) {
+        if (eventTimeMillis.isPresent()
+                && state.isString()
+                && isLater(state.getWriteInfo(), eventTimeMillis.getAsLong())) {
+            return UpdateResult.ofNoChange(SKIPPED_REPLY);
+        }
+        HashFields hash = (eventTimeMillis.isPresent() ? state : state.withoutValue(time)).readHash();
+        boolean stored = false;
+        for (HashFields.Field field : readHash().getFields()) {
+            if (field.eventTimeMillis() == HashFields.NO_TIME) {
+                hash.setField(field.name(), field.value(), time.getMillis());
+                stored = true;
+            } else {
+                stored |= hash.restoreField(field.name(), field.value(), field.eventTimeMillis());
+            }
+        }
+        String violation = hash.findLimitViolation();
+        if (violation != null) {
+            return UpdateResult.ofError(violation);
+        }
+        return stored
+                ? createStoredResult(state.withHash(hash, getRecord().expiresAtMillis(), time), time)
+                : UpdateResult.ofNoChange(SKIPPED_REPLY);
+    }
+
+    private UpdateResult createStoredResult(KeyState newState, UpdateTime time) {
         WriteInfo info = newState.getWriteInfo();
         return UpdateResult.ofChange(
                 newState.withWriteInfo(new WriteInfo(
                         info.floor(),
                         info.floorSetByReport(),
-                        eventTimeMillis,
+                        getRecord().getEventTimeMillis(),
                         time.getMicros(),
                         OptionalLong.of(time.getMicros()))),
                 STORED_REPLY);

@@ -1,5 +1,6 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.store.HashFields;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.WriteInfo;
 import dev.tessaline.core.time.ClusterClock;
@@ -21,7 +22,7 @@ public enum ResetEventTime implements KeyUpdate, Encodable {
             ClusterClock.MAX_WRITER_SKEW_MICROS / 1000 + ClusterClock.TOLERANCE.toMillis();
 
     /** Returns whether nothing tells if a report below the floor of {@code info} is earlier than the key's last write. */
-    static boolean hasWrongFloor(WriteInfo info, UpdateTime time) {
+    public static boolean hasWrongFloor(WriteInfo info, UpdateTime time) {
         return info.getFloorMillis() > time.maxValidFloorMillis()
                 || (!info.floorSetByReport() && isAhead(info.getFloorMillis(), time.now()));
     }
@@ -34,7 +35,7 @@ public enum ResetEventTime implements KeyUpdate, Encodable {
         return !validReport && isAhead(floorMillis, time.now());
     }
 
-    static String describeWrongFloor(WriteInfo info) {
+    public static String describeWrongFloor(WriteInfo info) {
         return ("the key ignores reports up to %d ms, which wrong clocks have put ahead of cluster time, so this report cannot be"
                         + " ordered. If the nodes' clocks are correct now, run RESETEVENTTIME on the key")
                 .formatted(info.getFloorMillis());
@@ -59,7 +60,13 @@ public enum ResetEventTime implements KeyUpdate, Encodable {
                 keepsEventTime ? info.eventTimeMillis() : OptionalLong.empty(),
                 Math.min(info.writeTimeMicros(), time.getMicros()),
                 info.replacedWriteTimeMicros());
-        return UpdateResult.ofChange(state.withWriteInfo(reset), 1);
+        KeyState newState = state;
+        if (state.isHash()) {
+            HashFields hash = state.readHash();
+            hash.lowerTimes(time.getMillis());
+            newState = state.withHash(hash, state.getExpiresAtMillis(), time);
+        }
+        return UpdateResult.ofChange(newState.withWriteInfo(reset), 1);
     }
 
     @Override

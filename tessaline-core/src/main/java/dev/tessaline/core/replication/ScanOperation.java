@@ -20,10 +20,12 @@ import dev.tessaline.core.time.TimeBounds;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,7 @@ final class ScanOperation {
     private final long startNanos;
     private final ClientCall<ScanPage> call;
     private final List<Key> keys = new ArrayList<>();
+    private final Set<Key> hashKeys = new HashSet<>();
     private final List<Key> undecidedKeys = new ArrayList<>();
     private int remainingRecordCount;
 
@@ -115,6 +118,9 @@ final class ScanOperation {
             undecidedKeys.add(key);
         } else if (!header.tombstone()) {
             keys.add(key);
+            if (header.isHash()) {
+                hashKeys.add(key);
+            }
         }
     }
 
@@ -137,7 +143,8 @@ final class ScanOperation {
                     .filter(key -> key.getToken() <= decided.lastToken())
                     .sorted()
                     .toList();
-            call.onSuccess(new ScanPage(pageKeys, decided.lastToken()));
+            hashKeys.addAll(decided.hashKeys());
+            call.onSuccess(new ScanPage(pageKeys, hashKeys, decided.lastToken()));
         }
     }
 

@@ -7,9 +7,11 @@ import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ final class UndecidedKeyReader {
     private final long lastStartNanos;
     private final Queue<Key> unreadKeys = new PriorityQueue<>();
     private final List<Key> presentKeys = new ArrayList<>();
+    private final Set<Key> hashKeys = new HashSet<>();
     /** The reads that need more than their share. Only the first one holds or awaits a reservation. */
     private final Queue<Read> largeReads = new ArrayDeque<>();
 
@@ -75,6 +78,7 @@ final class UndecidedKeyReader {
             finished = true;
             callback.onSuccess(new ScanPage(
                     presentKeys,
+                    hashKeys,
                     unreadKeys.isEmpty() ? lastScannedToken : Math.min(lastScannedToken, lastStartedToken)));
         }
     }
@@ -129,6 +133,9 @@ final class UndecidedKeyReader {
         public void onSuccess(@Nullable VersionedValue value) {
             if (value != null) {
                 presentKeys.add(key);
+                if (value.isHash()) {
+                    hashKeys.add(key);
+                }
             }
             finishRead();
         }

@@ -33,4 +33,8 @@ public record UpdateResult(
     public UpdateResult withValue(byte @Nullable [] newValue) {
         return new UpdateResult(newState, number, newValue, error);
     }
+
+    public UpdateResult withState(KeyState state) {
+        return new UpdateResult(state, number, value, error);
+    }
 }

@@ -239,6 +239,14 @@ public final class RecordBuffer {
         return valueLength >= 0;
     }
 
+    public boolean isHash() {
+        return hasValue() && extension.valueType() == ValueType.HASH;
+    }
+
+    public boolean isString() {
+        return hasValue() && extension.valueType() == ValueType.STRING;
+    }
+
     public boolean hasValueWithin(int maxValueBytes) {
         return hasValue() && valueLength <= maxValueBytes;
     }

@@ -18,11 +18,13 @@ import org.jspecify.annotations.Nullable;
  * @param promise the highest ballot that was prepared for the key, or {@link Version#NONE}
  * @param writeInfo null if it follows from the version
  * @param history null for a blind write
+ * @param valueType is one of the flags, and means nothing in a tombstone
  */
 public record RecordExtension(
         Version promise,
         @Nullable WriteInfo writeInfo,
-        @Nullable ChangeHistory history) implements Encodable {
+        @Nullable ChangeHistory history,
+        ValueType valueType) implements Encodable {
     public static final RecordExtension NONE = new RecordExtension(Version.NONE, null, null);
 
     /** An upper bound of the encoded size. */
@@ -32,18 +34,25 @@ public record RecordExtension(
     private static final int PROMISE_FLAG = 1;
     private static final int WRITE_INFO_FLAG = 2;
     private static final int HISTORY_FLAG = 4;
+    private static final int HASH_FLAG = 8;
+
+    /** Creates the extension of a string or a tombstone. */
+    public RecordExtension(Version promise, @Nullable WriteInfo writeInfo, @Nullable ChangeHistory history) {
+        this(promise, writeInfo, history, ValueType.STRING);
+    }
 
     public static RecordExtension ofPromise(Version promise) {
         return NONE.withPromise(promise);
     }
 
     public static RecordExtension decode(WireReader reader) {
-        int flags = reader.readVarInt(PROMISE_FLAG | WRITE_INFO_FLAG | HISTORY_FLAG);
+        int flags = reader.readVarInt(PROMISE_FLAG | WRITE_INFO_FLAG | HISTORY_FLAG | HASH_FLAG);
         Version promise = (flags & PROMISE_FLAG) != 0 ? Version.decode(reader) : Version.NONE;
         return new RecordExtension(
                 promise,
                 (flags & WRITE_INFO_FLAG) != 0 ? WriteInfo.decode(reader, promise.timestampMicros()) : null,
-                (flags & HISTORY_FLAG) != 0 ? ChangeHistory.decode(reader, promise.timestampMicros()) : null);
+                (flags & HISTORY_FLAG) != 0 ? ChangeHistory.decode(reader, promise.timestampMicros()) : null,
+                (flags & HASH_FLAG) != 0 ? ValueType.HASH : ValueType.STRING);
     }
 
     /** Decodes the result of {@link #toBytes}. A {@code length} of 0 stands for {@link #NONE}. */
@@ -52,7 +61,7 @@ public record RecordExtension(
     }
 
     public boolean isNone() {
-        return writeInfo == null && history == null && promise.isNone();
+        return writeInfo == null && history == null && promise.isNone() && valueType == ValueType.STRING;
     }
 
     /** Returns whether a proposal may still replace the record of {@code version} without having seen it. */
@@ -71,7 +80,7 @@ public record RecordExtension(
     }
 
     public RecordExtension withPromise(Version newPromise) {
-        return newPromise.equals(promise) ? this : new RecordExtension(newPromise, writeInfo, history);
+        return newPromise.equals(promise) ? this : new RecordExtension(newPromise, writeInfo, history, valueType);
     }
 
     /** Returns the write info of a record of {@code version} with this extension. */
@@ -98,7 +107,8 @@ public record RecordExtension(
     public void encode(WireWriter writer) {
         writer.writeVarInt((promise.isNone() ? 0 : PROMISE_FLAG)
                 | (writeInfo == null ? 0 : WRITE_INFO_FLAG)
-                | (history == null ? 0 : HISTORY_FLAG));
+                | (history == null ? 0 : HISTORY_FLAG)
+                | (valueType == ValueType.HASH ? HASH_FLAG : 0));
         if (!promise.isNone()) {
             promise.encode(writer);
         }

@@ -86,6 +86,10 @@ public record RecordHeader(Key key, Version version, boolean tombstone, long exp
         return extension.getEventTimeMillis(version);
     }
 
+    public boolean isHash() {
+        return !tombstone && extension.valueType() == ValueType.HASH;
+    }
+
     /** Returns whether this is a tombstone that is never purged. */
     public boolean isPermanentTombstone() {
         return tombstone && version.hasReportHistory();

@@ -117,6 +117,10 @@ public record VersionedValue(Version version, byte @Nullable [] value, long expi
         return value == null;
     }
 
+    public boolean isHash() {
+        return value != null && extension.valueType() == ValueType.HASH;
+    }
+
     public int getValueLength() {
         return value == null ? 0 : value.length;
     }

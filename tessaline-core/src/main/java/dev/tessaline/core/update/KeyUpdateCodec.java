@@ -9,10 +9,19 @@ import dev.tessaline.core.replication.RestoreReport;
 import dev.tessaline.core.replication.UpdateCodec;
 import dev.tessaline.core.replication.UpdateResult;
 import dev.tessaline.core.replication.command.Append;
+import dev.tessaline.core.replication.command.ChangeExpiry;
 import dev.tessaline.core.replication.command.ConditionalSet;
 import dev.tessaline.core.replication.command.Delete;
+import dev.tessaline.core.replication.command.DeleteFields;
 import dev.tessaline.core.replication.command.Increment;
+import dev.tessaline.core.replication.command.IncrementByFloat;
+import dev.tessaline.core.replication.command.IncrementField;
+import dev.tessaline.core.replication.command.IncrementFieldByFloat;
+import dev.tessaline.core.replication.command.ReportFields;
+import dev.tessaline.core.replication.command.SetFields;
+import dev.tessaline.core.replication.command.SetRange;
 import dev.tessaline.core.wire.Encodable;
+import dev.tessaline.core.wire.WireFormatException;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
 import java.util.List;
@@ -39,7 +48,17 @@ public enum KeyUpdateCodec implements UpdateCodec {
             new Format<>(Delete.class, Delete::decode),
             new Format<>(ConditionalSet.class, ConditionalSet::decode),
             new Format<>(Increment.class, Increment::decode),
-            new Format<>(Append.class, Append::decode));
+            new Format<>(Append.class, Append::decode),
+            new Format<>(SetRange.class, SetRange::decode),
+            new Format<>(IncrementByFloat.class, IncrementByFloat::decode),
+            new Format<>(ChangeExpiry.class, ChangeExpiry::decode),
+            new Format<>(SetFields.class, SetFields::decode),
+            new Format<>(ReportFields.class, ReportFields::decode),
+            new Format<>(DeleteFields.class, DeleteFields::decode),
+            new Format<>(IncrementField.class, IncrementField::decode),
+            new Format<>(IncrementFieldByFloat.class, IncrementFieldByFloat::decode),
+            new Format<>(ReadKey.class, ReadKey::decode),
+            new Format<>(Transaction.class, Transaction::decode));
 
     private record Format<T extends KeyUpdate & Encodable>(Class<T> type, Function<WireReader, T> decoder) {}
 
@@ -61,7 +80,18 @@ public enum KeyUpdateCodec implements UpdateCodec {
 
     @Override
     public KeyUpdate read(WireReader reader) {
-        return reader.read(FORMATS.get(reader.readVarInt(FORMATS.size() - 1)).decoder());
+        return reader.read(readFormat(reader).decoder());
+    }
+
+    /** Rejects a nested transaction before reading it, which bounds the recursion. */
+    static KeyUpdate readTransactionStep(WireReader reader) {
+        Format<?> format = readFormat(reader);
+        KeyUpdate update = format.type() == Transaction.class ? null : reader.read(format.decoder());
+        if (update == null || update.isExclusive()) {
+            throw new WireFormatException(
+                    "a transaction must not contain " + format.type().getSimpleName());
+        }
+        return update;
     }
 
     @Override
@@ -82,6 +112,10 @@ public enum KeyUpdateCodec implements UpdateCodec {
                 reader.readVarLong(),
                 reader.readNullable(WireReader::readBytes),
                 reader.readNullable(RequestException::decode));
+    }
+
+    private static Format<?> readFormat(WireReader reader) {
+        return FORMATS.get(reader.readVarInt(FORMATS.size() - 1));
     }
 
     private static int findFormatIndex(KeyUpdate update) {

@@ -1,4 +1,4 @@
-/** The wire format of the updates that several packages define, with which one node has another run them. */
+/** The wire format of the updates that several packages define, and the transactions that combine them. */
 @NullMarked
 package dev.tessaline.core.update;
 

@@ -12,6 +12,8 @@ import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.KeyState;
 import dev.tessaline.core.replication.KeyUpdate;
 import dev.tessaline.core.replication.UpdateResult;
+import dev.tessaline.core.replication.command.ChangeExpiry;
+import dev.tessaline.core.replication.command.SetFields;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
@@ -97,6 +99,14 @@ class KeyUpdateCodecTest {
     }
 
     @Test
+    void nestedTransactionIsRejected() {
+        byte[] bytes = encodeUpdate(new Transaction(null, List.of(new Transaction(null, List.of()))));
+
+        assertThatThrownBy(() -> KeyUpdateCodec.INSTANCE.read(new WireReader(bytes)))
+                .isInstanceOf(WireFormatException.class);
+    }
+
+    @Test
     void resultSurvivesARoundTripWithoutItsState() {
         for (UpdateResult result : List.of(
                 UpdateResult.ofChange(KeyState.of(null), -7),
@@ -147,6 +157,8 @@ class KeyUpdateCodecTest {
             return Key.of(createBytes());
         } else if (type == VersionedValue.class) {
             return new EventTimeWrite(random.nextInt(1000), createBytes(), Expiry.ofUnixTime(5)).toRecord(0);
+        } else if (type == KeyUpdate.class) {
+            return createValue(random.nextBoolean() ? SetFields.class : ChangeExpiry.class);
         } else if (type.isEnum()) {
             return type.getEnumConstants()[random.nextInt(type.getEnumConstants().length)];
         }

@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
         description = {
             "List the records in the data directory of a stopped node.",
             "The tab-separated columns are the key with \\xNN escapes, the version's timestamp in microseconds, its write id,"
-                    + " 'value' or 'tombstone', and the expiry in Unix milliseconds."
+                    + " 'value', 'hash' or 'tombstone', and the expiry in Unix milliseconds."
         })
 final class InspectCommand implements Callable<Integer> {
     @Option(names = "--data-dir", paramLabel = "DIRECTORY", required = true, description = "The node's data directory.")
@@ -39,7 +39,8 @@ final class InspectCommand implements Callable<Integer> {
     private static String formatHeader(RecordHeader header) {
         return escapeKey(header.key()) + "\t"
                 + header.version().withoutPendingErasure().timestampMicros() + "\t"
-                + header.version().writeId() + (header.tombstone() ? "\ttombstone\t" : "\tvalue\t")
+                + header.version().writeId()
+                + (header.tombstone() ? "\ttombstone\t" : header.isHash() ? "\thash\t" : "\tvalue\t")
                 + header.expiresAtMillis();
     }
 

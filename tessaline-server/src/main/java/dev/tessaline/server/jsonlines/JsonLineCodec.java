@@ -7,7 +7,9 @@ import com.google.gson.stream.JsonReader;
 import com.google.gson.stream.JsonToken;
 import com.google.gson.stream.JsonWriter;
 import dev.tessaline.core.replication.ReservationKeys;
+import dev.tessaline.core.store.HashFields;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.ValueType;
 import dev.tessaline.core.store.VersionedValue;
 import java.io.IOException;
 import java.io.StringReader;
@@ -18,15 +20,18 @@ import java.nio.CharBuffer;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Converts a record to and from one line of JSON.
  *
- * <pre>{"key":"vehicle:1","value_base64":"/wA=","expires_at_ms":1800000000000,"event_time_ms":1700000000000}</pre>
+ * <pre>{"key":"vehicle:1","value_base64":"/wA=","expires_at_ms":1800000000000,"event_time_ms":1700000000000}
+ * {"key":"vehicle:2","hash":[{"field":"speed","value":"50","event_time_ms":1700000000000}]}</pre>
  *
- * <p>A key or value is text if it is valid UTF-8, and Base64 otherwise. The times are optional. Unknown fields are
+ * <p>A key, field name or value is text if it is valid UTF-8, and Base64 otherwise. The times are optional. Unknown fields are
  * rejected, so a file of a later format is never imported with part of its meaning lost.
  */
 final class JsonLineCodec {
@@ -35,6 +40,12 @@ final class JsonLineCodec {
     private static final String BASE64_SUFFIX = "_base64";
     private static final String EXPIRES_AT = "expires_at_ms";
     private static final String EVENT_TIME = "event_time_ms";
+    private static final String HASH = "hash";
+    private static final String FIELD = "field";
+    private static final List<String> RECORD_MEMBERS =
+            List.of(KEY, KEY + BASE64_SUFFIX, VALUE, VALUE + BASE64_SUFFIX, HASH, EXPIRES_AT, EVENT_TIME);
+    private static final List<String> HASH_FIELD_MEMBERS =
+            List.of(FIELD, FIELD + BASE64_SUFFIX, VALUE, VALUE + BASE64_SUFFIX, EVENT_TIME);
 
     private JsonLineCodec() {}
 
@@ -43,15 +54,33 @@ final class JsonLineCodec {
         StringWriter line = new StringWriter(record.value().length * 3 / 2 + 128);
         JsonWriter writer = new JsonWriter(line).beginObject();
         writeBytes(writer, KEY, record.key());
-        writeBytes(writer, VALUE, record.value());
-        if (record.expiresAtMillis() != ExportedRecord.ABSENT) {
-            writer.name(EXPIRES_AT).value(record.expiresAtMillis());
+        boolean hash = record.type() == ValueType.HASH;
+        if (hash) {
+            writeHash(writer, HashFields.fromBytes(record.value()));
+        } else {
+            writeBytes(writer, VALUE, record.value());
         }
-        if (record.eventTimeMillis() != ExportedRecord.ABSENT) {
-            writer.name(EVENT_TIME).value(record.eventTimeMillis());
-        }
+        writeTime(writer, EXPIRES_AT, record.expiresAtMillis());
+        writeTime(writer, EVENT_TIME, hash ? ExportedRecord.ABSENT : record.eventTimeMillis());
         writer.endObject();
         return line.append('\n').toString().getBytes(UTF_8);
+    }
+
+    private static void writeHash(JsonWriter writer, HashFields hash) throws IOException {
+        writer.name(HASH).beginArray();
+        for (HashFields.Field field : hash.getFields()) {
+            writeBytes(writer.beginObject(), FIELD, field.name());
+            writeBytes(writer, VALUE, field.value());
+            writeTime(writer, EVENT_TIME, field.eventTimeMillis());
+            writer.endObject();
+        }
+        writer.endArray();
+    }
+
+    private static void writeTime(JsonWriter writer, String fieldName, long timeMillis) throws IOException {
+        if (timeMillis != ExportedRecord.ABSENT) {
+            writer.name(fieldName).value(timeMillis);
+        }
     }
 
     private static void writeBytes(JsonWriter writer, String fieldName, byte[] bytes) throws IOException {
@@ -67,18 +96,27 @@ final class JsonLineCodec {
 
     /** Parses {@code line}, or throws {@link IllegalArgumentException} with a message for the operator. */
     static ExportedRecord decodeLine(String line) {
+        var hash = new HashFields(HashFields.NO_TIME);
         Map<String, String> fields;
         try {
-            fields = readFields(line);
+            fields = readFields(line, hash);
         } catch (IOException | IllegalStateException failure) {
             throw new IllegalArgumentException(
                     "expected one valid JSON object per line, such as {\"key\":\"k\",\"value\":\"v\"}", failure);
         }
-        ExportedRecord record = new ExportedRecord(
-                decodeBytes(fields, KEY, Key.MAX_BYTES),
-                decodeBytes(fields, VALUE, VersionedValue.MAX_VALUE_BYTES),
-                decodeTime(fields, EXPIRES_AT),
-                decodeTime(fields, EVENT_TIME));
+        if (!hash.isEmpty()
+                && Stream.of(VALUE, VALUE + BASE64_SUFFIX, EVENT_TIME).anyMatch(fields::containsKey)) {
+            throw new IllegalArgumentException(
+                    "a record with 'hash' must have 'value' and 'event_time_ms' only in its fields");
+        }
+        byte[] key = decodeBytes(fields, KEY, Key.MAX_BYTES);
+        ExportedRecord record = !hash.isEmpty()
+                ? ExportedRecord.ofHash(key, hash, decodeTime(fields, EXPIRES_AT))
+                : new ExportedRecord(
+                        key,
+                        decodeBytes(fields, VALUE, VersionedValue.MAX_VALUE_BYTES),
+                        decodeTime(fields, EXPIRES_AT),
+                        decodeTime(fields, EVENT_TIME));
         if (ReservationKeys.isReservationKey(record.key(), 0, record.key().length)) {
             throw new IllegalArgumentException(ReservationKeys.RESERVED_KEY_MESSAGE);
         }
@@ -103,36 +141,68 @@ final class JsonLineCodec {
         }
     }
 
-    private static Map<String, String> readFields(String line) throws IOException {
+    /** Returns the members of the line's object, and adds the fields of its hash to {@code hash}. */
+    private static Map<String, String> readFields(String line, HashFields hash) throws IOException {
         JsonReader reader = new JsonReader(new StringReader(line));
         reader.setStrictness(Strictness.STRICT);
-        Map<String, String> fields = new HashMap<>();
-        reader.beginObject();
-        while (reader.hasNext()) {
-            String fieldName = reader.nextName();
-            JsonToken expectedType = getFieldType(fieldName);
-            if (reader.peek() == JsonToken.NULL) {
-                reader.nextNull();
-            } else if (reader.peek() != expectedType && reader.peek() != JsonToken.STRING) {
-                throw new IllegalArgumentException("field '%s' must be a JSON %s"
-                        .formatted(fieldName, expectedType.name().toLowerCase(Locale.ROOT)));
-            } else if (fields.put(fieldName, reader.nextString()) != null) {
-                throw new IllegalArgumentException("field '%s' appears twice".formatted(fieldName));
-            }
-        }
-        reader.endObject();
+        Map<String, String> fields = readObject(reader, RECORD_MEMBERS, hash);
         // In strict mode this throws if anything follows the object.
         var _ = reader.peek();
         return fields;
     }
 
+    private static Map<String, String> readObject(JsonReader reader, List<String> memberNames, HashFields hash)
+            throws IOException {
+        Map<String, String> fields = new HashMap<>();
+        reader.beginObject();
+        while (reader.hasNext()) {
+            String fieldName = reader.nextName();
+            if (!memberNames.contains(fieldName)) {
+                throw new IllegalArgumentException("unknown field '%.100s'; expected one of %s"
+                        .formatted(fieldName, String.join(", ", memberNames)));
+            }
+            JsonToken expectedType = getFieldType(fieldName);
+            if (reader.peek() == JsonToken.NULL) {
+                reader.nextNull();
+            } else if (reader.peek() != expectedType && (reader.peek() != JsonToken.STRING || fieldName.equals(HASH))) {
+                throw new IllegalArgumentException("field '%s' must be a JSON %s"
+                        .formatted(
+                                fieldName,
+                                expectedType.name().toLowerCase(Locale.ROOT).replace("begin_", "")));
+            } else if (fields.put(fieldName, fieldName.equals(HASH) ? "" : reader.nextString()) != null) {
+                throw new IllegalArgumentException("field '%s' appears twice".formatted(fieldName));
+            } else if (fieldName.equals(HASH)) {
+                readHash(reader, hash);
+            }
+        }
+        reader.endObject();
+        return fields;
+    }
+
+    private static void readHash(JsonReader reader, HashFields hash) throws IOException {
+        reader.beginArray();
+        while (reader.hasNext() && hash.getFieldCount() <= HashFields.MAX_FIELD_COUNT) {
+            Map<String, String> members = readObject(reader, HASH_FIELD_MEMBERS, hash);
+            byte[] name = decodeBytes(members, FIELD, HashFields.MAX_BYTES);
+            if (hash.findValue(name) != null) {
+                throw new IllegalArgumentException(
+                        "the hash has the field '%.100s' twice".formatted(new String(name, UTF_8)));
+            }
+            ExportedRecord.addField(
+                    hash, name, decodeBytes(members, VALUE, HashFields.MAX_BYTES), decodeTime(members, EVENT_TIME));
+        }
+        String violation = hash.isEmpty() ? "a hash must have at least one field" : hash.findLimitViolation();
+        if (violation != null) {
+            throw new IllegalArgumentException(violation);
+        }
+        reader.endArray();
+    }
+
     private static JsonToken getFieldType(String fieldName) {
         return switch (fieldName) {
-            case KEY, KEY + BASE64_SUFFIX, VALUE, VALUE + BASE64_SUFFIX -> JsonToken.STRING;
             case EXPIRES_AT, EVENT_TIME -> JsonToken.NUMBER;
-            default ->
-                throw new IllegalArgumentException("unknown field '%.100s'".formatted(fieldName)
-                        + "; expected key, key_base64, value, value_base64, expires_at_ms or event_time_ms");
+            case HASH -> JsonToken.BEGIN_ARRAY;
+            default -> JsonToken.STRING;
         };
     }
 

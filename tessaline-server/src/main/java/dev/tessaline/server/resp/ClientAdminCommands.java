@@ -117,8 +117,9 @@ final class ClientAdminCommands {
                 + " fd=-1 name=" + Objects.requireNonNullElse(session.name, "")
                 + " age=" + session.getAgeSeconds(nowNanos)
                 + " idle=" + TimeUnit.NANOSECONDS.toSeconds(nowNanos - session.lastCommandNanos)
-                + " flags=" + (session.inTransaction ? "x" : "N")
-                + " db=0 sub=0 psub=0 ssub=0 multi=" + (session.inTransaction ? 0 : -1)
+                + " flags=" + (session.transaction.isOpen() ? "x" : "N")
+                + " db=0 sub=0 psub=0 ssub=0 multi="
+                + (session.transaction.isOpen() ? session.transaction.getSteps().size() : -1)
                 + " qbuf=0 qbuf-free=0 argv-mem=0 multi-mem=0 rbs=0 rbp=0 obl=0 oll=" + connection.getUnansweredCount()
                 + " omem=0 tot-mem=" + connection.getAccount().getUsedBytes()
                 + " events=r cmd=" + Objects.requireNonNullElse(session.lastCommandName, "NULL")

@@ -7,6 +7,7 @@ import dev.tessaline.server.resp.connection.CommandDispatcher;
 import dev.tessaline.server.resp.connection.KeyCommand;
 import dev.tessaline.server.resp.connection.Request;
 import dev.tessaline.server.resp.connection.ServerState;
+import dev.tessaline.server.resp.connection.TransactionCommands;
 import dev.tessaline.server.resp.protocol.Arguments;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
@@ -35,13 +36,22 @@ final class CommandTable implements CommandDispatcher {
     /** A hash table with linear probing, in which a name is found without creating a string. */
     private final @Nullable Registration[] registrations = new Registration[TABLE_SIZE];
 
-    private record Registration(Command command, Metrics.@Nullable Timer timer) {}
+    private record Registration(Command command, @Nullable KeyCommand definition, Metrics.@Nullable Timer timer) {}
 
     CommandTable(ServerState server, AdminHandler adminHandler, NodeStatistics statistics) {
-        Stream.of(ReadCommands.getCommands(), WriteCommands.getCommands(), ScanCommand.getCommands())
+        Stream.of(
+                        ReadCommands.getCommands(),
+                        WriteCommands.getCommands(),
+                        ExpiryCommands.getCommands(),
+                        HashReadCommands.getCommands(),
+                        HashWriteCommands.getCommands(),
+                        ScanCommand.getCommands())
                 .flatMap(List::stream)
-                .map(KeyCommand::toCommand)
-                .forEach(command -> register(command, server.getMetrics().registerCommandTimer(command)));
+                .forEach(definition -> {
+                    Command command = definition.toCommand();
+                    register(new Registration(
+                            command, definition, server.getMetrics().registerCommandTimer(command)));
+                });
         Stream.of(
                         new ServerCommands(server, adminHandler, statistics).getCommands(),
                         new ConnectionCommands(server.getAuthenticator())
@@ -49,19 +59,20 @@ final class CommandTable implements CommandDispatcher {
                         new SlowLogCommands(server.getSlowLog().getLog()).getCommands(),
                         new TopKeysCommand(server).getCommands(),
                         new ClusterCommands(server).getCommands(),
+                        new TransactionCommands(server.getMetrics()).getCommands(),
                         UnsupportedCommands.getCommands())
                 .flatMap(List::stream)
-                .forEach(command -> register(command, null));
-        register(new CommandCatalog(commands).getCommand(), null);
+                .forEach(command -> register(new Registration(command, null, null)));
+        register(new Registration(new CommandCatalog(commands).getCommand(), null, null));
     }
 
-    private void register(Command command, Metrics.@Nullable Timer timer) {
-        commands.add(command);
-        int hash = command.name().hashCode();
+    private void register(Registration registration) {
+        commands.add(registration.command);
+        int hash = registration.command.name().hashCode();
         while (registrations[hash & (TABLE_SIZE - 1)] != null) {
             hash++;
         }
-        registrations[hash & (TABLE_SIZE - 1)] = new Registration(command, timer);
+        registrations[hash & (TABLE_SIZE - 1)] = registration;
     }
 
     private @Nullable Registration findRegistration(Arguments arguments) {
@@ -93,11 +104,19 @@ final class CommandTable implements CommandDispatcher {
             }
             checkRequest(registration.command, request);
             request.setCommand(registration.command, registration.timer);
-            registration.command.handler().accept(request);
+            Category category = registration.command.category();
+            if (request.getSession().transaction.isOpen()
+                    && category != Category.TRANSACTION
+                    && category != Category.HANDSHAKE) {
+                TransactionCommands.queueCommand(request, registration.definition);
+            } else {
+                registration.command.handler().accept(request);
+            }
         } catch (CommandException e) {
             request.refuse(e);
         } catch (RuntimeException e) {
             // A handler only validates and formats, so its failure leaves the node intact, and must not stop the loop.
+            request.getSession().transaction.markFailed();
             request.complete(reportInternalError(request, e));
         }
     }
@@ -132,12 +151,6 @@ final class CommandTable implements CommandDispatcher {
                     .formatted(command.name(), MAX_SINGLE_STEP_ARGUMENTS, request.getArgumentCount()));
         }
         command.checkAccess(session.access);
-        if (session.inTransaction
-                && command.category() != Category.TRANSACTION
-                && command.category() != Category.HANDSHAKE) {
-            throw new CommandException("ERR transactions are not supported, and no command of this MULTI block is run;"
-                    + " use a pipeline without a transaction");
-        }
     }
 
     private static CommandException refuseUnknownCommand(Request request) {

@@ -43,7 +43,6 @@ final class ConnectionCommands {
                 new Command("readonly", 1, acknowledge),
                 new Command("readwrite", 1, acknowledge),
                 new Command("asking", 1, acknowledge),
-                new Command("unwatch", 1, acknowledge),
                 Command.createContainer(
                         "client",
                         Stream.concat(clientSubcommands, clientAdminSubcommands.stream())

@@ -10,10 +10,12 @@ import dev.tessaline.server.resp.connection.KeyCommand;
 import dev.tessaline.server.resp.connection.KeyCommand.Aggregation;
 import dev.tessaline.server.resp.connection.KeyCommand.Effect;
 import dev.tessaline.server.resp.connection.ReplyFormat;
+import dev.tessaline.server.resp.connection.Request;
 import dev.tessaline.server.resp.protocol.Reply;
+import java.util.Arrays;
 import java.util.List;
 
-/** The commands that read keys. They differ only in how they format the record. */
+/** The commands that read strings, or keys of any type. They differ only in how they format the record. */
 final class ReadCommands {
     private static final long TTL_WITHOUT_KEY = -2;
     private static final long NOT_SET = -1;
@@ -26,12 +28,17 @@ final class ReadCommands {
                 defineRead("getrecord", (read, _) -> formatRecord(read.getRecord())),
                 defineRead(
                         "strlen",
-                        (read, _) ->
-                                Reply.ofInteger(Math.max(0, read.getRecord().getValueLength()))),
-                defineRead("type", (read, _) -> Reply.ofStatus(read.getRecord().hasValue() ? "string" : "none")),
+                        (read, _) -> read.getRecord().isHash()
+                                ? Reply.WRONG_TYPE
+                                : Reply.ofInteger(Math.max(0, read.getRecord().getValueLength()))),
+                KeyCommand.defineRead("getrange", 4, ReadCommands::parseRange),
+                KeyCommand.defineRead("substr", 4, ReadCommands::parseRange),
+                defineRead("type", (read, _) -> formatType(read.getRecord())),
                 defineRead("ttl", (read, _) -> formatTimeToLive(read, 1000)),
                 defineRead("pttl", (read, _) -> formatTimeToLive(read, 1)),
-                defineMultiKeyRead("mget", Aggregation.VALUES, ReplyFormat.VALUE),
+                defineRead("expiretime", (read, _) -> formatExpiry(read.getRecord(), 0, 1000)),
+                defineRead("pexpiretime", (read, _) -> formatExpiry(read.getRecord(), 0, 1)),
+                defineMultiKeyRead("mget", Aggregation.VALUES, (read, _) -> Reply.ofValue(read.getRecord())),
                 defineMultiKeyRead(
                         "exists",
                         Aggregation.SUM,
@@ -53,27 +60,53 @@ final class ReadCommands {
         };
     }
 
+    private static ReplyFormat parseRange(Request request) {
+        long firstIndex = request.getLong(2);
+        long lastIndex = request.getLong(3);
+        return (read, _) -> formatRange(read.getRecord(), firstIndex, lastIndex);
+    }
+
+    /** A negative index counts from the end. As in Redis 7, one before the start stands for the first byte. */
+    private static Reply formatRange(RecordBuffer record, long firstIndex, long lastIndex) {
+        if (record.isHash()) {
+            return Reply.WRONG_TYPE;
+        }
+        int length = Math.max(0, record.getValueLength());
+        long start = Math.max(0, firstIndex < 0 ? firstIndex + length : firstIndex);
+        long end = Math.min(length - 1L, Math.max(0, lastIndex < 0 ? lastIndex + length : lastIndex)) + 1;
+        boolean empty = start >= end || (firstIndex < 0 && firstIndex > lastIndex);
+        return Reply.ofBytes(empty ? new byte[0] : Arrays.copyOfRange(record.getValueBytes(), (int) start, (int) end));
+    }
+
+    private static Reply formatType(RecordBuffer record) {
+        return Reply.ofStatus(record.isHash() ? "hash" : record.hasValue() ? "string" : "none");
+    }
+
     private static Reply formatRecord(RecordBuffer record) {
         if (!record.hasValue()) {
             return Reply.NULL;
         }
         long expiresAtMillis = record.getExpiresAtMillis();
         return Reply.ofArray(
-                Reply.ofValue(record),
+                record.isHash() ? HashReadCommands.formatFieldRecords(record) : Reply.ofValue(record),
                 Reply.ofInteger(expiresAtMillis == VersionedValue.NO_EXPIRY ? NOT_SET : expiresAtMillis),
                 Reply.ofInteger(record.getEventTimeMillis().orElse(NOT_SET)));
     }
 
     private static Reply formatTimeToLive(KeyRequest read, long unitMillis) {
         RecordBuffer record = read.getRecord();
+        TimeBounds now = read.getReadTime();
+        return record.hasValue() && record.getExpiresAtMillis() != VersionedValue.NO_EXPIRY && !now.isExact()
+                ? Reply.ofFailure(RequestException.createClusterTimeError())
+                : formatExpiry(record, now.getEarliestMillis(), unitMillis);
+    }
+
+    /** Returns the time from {@code originMillis} until the expiry, rounded to the nearest unit. */
+    private static Reply formatExpiry(RecordBuffer record, long originMillis, long unitMillis) {
         if (!record.hasValue() || record.getExpiresAtMillis() == VersionedValue.NO_EXPIRY) {
             return Reply.ofInteger(record.hasValue() ? NOT_SET : TTL_WITHOUT_KEY);
         }
-        TimeBounds now = read.getReadTime();
-        if (!now.isExact()) {
-            return Reply.ofFailure(RequestException.createClusterTimeError());
-        }
-        long remainingMillis = Math.max(0, record.getExpiresAtMillis() - now.getEarliestMillis());
-        return Reply.ofInteger((remainingMillis + unitMillis / 2) / unitMillis);
+        long remainingMillis = Math.max(0, record.getExpiresAtMillis() - originMillis);
+        return Reply.ofInteger(Long.divideUnsigned(remainingMillis + unitMillis / 2, unitMillis));
     }
 }

@@ -12,97 +12,76 @@ import dev.tessaline.server.resp.connection.KeyOperation;
 import dev.tessaline.server.resp.connection.ReplyFormat;
 import dev.tessaline.server.resp.connection.Request;
 import dev.tessaline.server.resp.connection.ServiceCall;
-import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
 /**
- * {@code SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]} over the whole cluster. A cursor is the unsigned distance
+ * {@code SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]} and {@code KEYS pattern} over the whole cluster. A cursor is the unsigned distance
  * of the next token from the start of the ring, so any node can continue a scan. A pattern that implies a hash slot
  * restricts the scan to that slot.
  */
 final class ScanCommand {
-    /** Redis uses 10, but here each page costs a round trip to two replicas and a seek on each. */
-    private static final int DEFAULT_COUNT = 250;
     /** The most heap that one unit of COUNT takes in a replica's reply: its key bytes and the rest of a header. */
     private static final int BYTES_PER_RECORD = Key.BYTES_PER_SCAN_WEIGHT + 128;
-    /** Matching takes one step per key byte for every 64 bytes of the pattern. */
-    private static final int MAX_PATTERN_BYTES = 256;
 
     private static final int MIN_PAGE_COST_BYTES = 256 << 10;
-
-    private @Nullable GlobPattern pattern;
-    private int recordCount = DEFAULT_COUNT;
-    private boolean matchesStrings = true;
 
     private ScanCommand() {}
 
     static List<KeyCommand> getCommands() {
-        return List.of(new KeyCommand(
-                "scan",
-                -2,
-                Effect.READ,
-                KeyLayout.NONE,
-                Aggregation.LAST,
-                (request, _, operation) -> new ScanCommand().prepareOperation(request, operation)));
+        return List.of(
+                new KeyCommand("scan", -2, Effect.READ, KeyLayout.NONE, Aggregation.LAST, ScanCommand::parseScan),
+                new KeyCommand("keys", 2, Effect.READ, KeyLayout.NONE, Aggregation.LAST, ScanCommand::parseKeys));
     }
 
-    private ReplyFormat prepareOperation(Request request, KeyOperation operation) {
-        long firstToken = parseCursor(request) ^ Long.MIN_VALUE;
-        for (int index = 2; index < request.getArgumentCount(); index += 2) {
-            parseOption(request, index);
-        }
+    private static ReplyFormat parseScan(Request request, int keyIndex, KeyOperation operation) {
+        ScanOptions options = ScanOptions.parseOptions(request, 1, true);
+        long firstToken = options.cursor() ^ Long.MIN_VALUE;
+        GlobPattern pattern = options.pattern();
         TokenRange patternRange = pattern == null ? TokenRange.ALL : pattern.getTokenRange();
         boolean exhausted = firstToken > patternRange.last();
         var range =
                 new TokenRange(Math.clamp(firstToken, patternRange.first(), patternRange.last()), patternRange.last());
         ServiceCall.Starter<ScanPage> starter = exhausted
                 ? (_, _, call) -> call.onSuccess(new ScanPage(List.of(), range.last()))
-                : (service, _, call) -> service.scan(range, recordCount, call);
+                : (service, _, call) -> service.scan(range, options.recordCount(), call);
+        return prepareCall(
+                operation, range, options.recordCount(), 0, starter, page -> formatPage(page, range, options));
+    }
+
+    private static ReplyFormat parseKeys(Request request, int keyIndex, KeyOperation operation) {
+        GlobPattern pattern = ScanOptions.parsePattern(request.getBytes(1));
+        return ScanCommand.<Reply>prepareCall(
+                operation,
+                pattern.getTokenRange(),
+                ReplicaRequest.MAX_SCAN_RECORD_COUNT,
+                KeyListing.MAX_REPLY_BYTES,
+                (service, _, call) -> new KeyListing(service, pattern, call).start(),
+                reply -> reply);
+    }
+
+    private static <T> ReplyFormat prepareCall(
+            KeyOperation operation,
+            TokenRange range,
+            int recordCount,
+            int retainedBytes,
+            ServiceCall.Starter<T> starter,
+            Function<T, Reply> formatter) {
         operation.getRecord().setKey(new Key(range.first(), new byte[0]));
         // Every page counts as large, because it takes a seek on two replicas, and commands on keys should not wait
         // behind it. The coordinator holds the replies of both.
         int pageBytes = recordCount * BYTES_PER_RECORD;
         return operation.prepareCall(new ServiceCall<>(
-                starter, page -> formatPage(page, range), Math.max(MIN_PAGE_COST_BYTES, pageBytes), 2 * pageBytes));
+                starter, formatter, Math.max(MIN_PAGE_COST_BYTES, pageBytes), 2 * pageBytes + retainedBytes));
     }
 
-    private static long parseCursor(Request request) {
-        try {
-            return Long.parseUnsignedLong(new String(request.getBytes(1), StandardCharsets.ISO_8859_1));
-        } catch (NumberFormatException _) {
-            throw new CommandException("ERR invalid cursor");
-        }
-    }
-
-    private void parseOption(Request request, int index) {
-        switch (index + 1 < request.getArgumentCount() ? request.getKeyword(index) : "") {
-            case "match" -> pattern = parsePattern(request.getBytes(index + 1));
-            case "count" ->
-                recordCount = Math.clamp(request.getLong(index + 1), 0, ReplicaRequest.MAX_SCAN_RECORD_COUNT);
-            case "type" -> matchesStrings = request.getKeyword(index + 1).equals("string");
-            default -> throw CommandException.createSyntaxError();
-        }
-        if (recordCount < 1) {
-            throw CommandException.createSyntaxError();
-        }
-    }
-
-    private static GlobPattern parsePattern(byte[] bytes) {
-        if (bytes.length > MAX_PATTERN_BYTES) {
-            throw new CommandException(
-                    "ERR pattern must be at most %d bytes, got %d".formatted(MAX_PATTERN_BYTES, bytes.length));
-        }
-        return new GlobPattern(bytes);
-    }
-
-    private Reply formatPage(ScanPage page, TokenRange range) {
+    private static Reply formatPage(ScanPage page, TokenRange range, ScanOptions options) {
         long nextCursor = page.isLast(range) ? 0 : (page.lastToken() + 1) ^ Long.MIN_VALUE;
         List<Reply> keys = page.keys().stream()
+                .filter(key -> options.matchesType(page.hashKeys().contains(key)))
                 .map(Key::getBytes)
-                .filter(key -> matchesStrings && (pattern == null || pattern.matches(key)))
+                .filter(options::matchesName)
                 .map(Reply::ofBytes)
                 .toList();
         return Reply.ofArray(Reply.ofText(Long.toUnsignedString(nextCursor)), Reply.ofArray(keys));

@@ -2,6 +2,7 @@ package dev.tessaline.server.resp;
 
 import static dev.tessaline.server.resp.connection.KeyCommand.Effect.IDEMPOTENT_WRITE;
 import static dev.tessaline.server.resp.connection.KeyCommand.Effect.WRITE;
+import static dev.tessaline.server.resp.connection.KeyCommand.defineUpdate;
 
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
@@ -12,7 +13,11 @@ import dev.tessaline.core.replication.RestoreReport;
 import dev.tessaline.core.replication.command.Append;
 import dev.tessaline.core.replication.command.Condition;
 import dev.tessaline.core.replication.command.ConditionalSet;
+import dev.tessaline.core.replication.command.Delete;
 import dev.tessaline.core.replication.command.Increment;
+import dev.tessaline.core.replication.command.IncrementByFloat;
+import dev.tessaline.core.replication.command.SetRange;
+import dev.tessaline.core.store.ValueType;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.resp.connection.Command.KeyLayout;
 import dev.tessaline.server.resp.connection.ExpiryOption;
@@ -27,17 +32,12 @@ import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Function;
 
-/** The commands that change keys. */
+/** The commands that write strings, and those that delete or import keys of any type. */
 final class WriteCommands {
     private static final ReplyFormat KEY_COUNT = (_, keyExisted) -> Reply.ofInteger(keyExisted ? 1 : 0);
     private static final ReplyFormat OK_IF_STORED =
             (operation, _) -> operation.getUpdateResult().number() == 1 ? Reply.OK : Reply.NULL;
-    private static final ReplyFormat OLD_VALUE = (operation, _) -> {
-        byte[] value = operation.getUpdateResult().value();
-        return value == null ? Reply.NULL : Reply.ofBytes(value);
-    };
 
     private WriteCommands() {}
 
@@ -51,7 +51,20 @@ final class WriteCommands {
                 new KeyCommand("del", -2, WRITE, KeyLayout.ALL, Aggregation.SUM, WriteCommands::parseDelete),
                 new KeyCommand("unlink", -2, WRITE, KeyLayout.ALL, Aggregation.SUM, WriteCommands::parseDelete),
                 defineUpdate("setnx", 3, ReplyFormat.NUMBER, request -> createSet(request, Condition.IF_ABSENT, false)),
-                defineUpdate("getset", 3, OLD_VALUE, request -> createSet(request, Condition.ALWAYS, true)),
+                defineUpdate(
+                        "getset", 3, ReplyFormat.RESULT_VALUE, request -> createSet(request, Condition.ALWAYS, true)),
+                defineUpdate("getdel", 2, ReplyFormat.RESULT_VALUE, _ -> new Delete(Condition.IF_PRESENT, true)),
+                defineUpdate("delex", -2, ReplyFormat.NUMBER, WriteCommands::parseConditionalDelete),
+                defineUpdate(
+                        "setrange",
+                        4,
+                        ReplyFormat.NUMBER,
+                        request -> new SetRange(request.getLong(2), request.getBytes(3))),
+                defineUpdate(
+                        "incrbyfloat",
+                        3,
+                        ReplyFormat.RESULT_VALUE,
+                        request -> new IncrementByFloat(request.getBytes(2))),
                 defineUpdate("append", 3, ReplyFormat.NUMBER, request -> new Append(request.getBytes(2))),
                 defineUpdate("incr", 2, ReplyFormat.NUMBER, _ -> new Increment(1)),
                 defineUpdate("decr", 2, ReplyFormat.NUMBER, _ -> new Increment(-1)),
@@ -59,15 +72,7 @@ final class WriteCommands {
                 defineUpdate("decrby", 3, ReplyFormat.NUMBER, WriteCommands::parseDecrement),
                 defineUpdate("reseteventtime", 2, ReplyFormat.NUMBER, _ -> ResetEventTime.INSTANCE),
                 defineUpdate("restorereport", -4, ReplyFormat.NUMBER, WriteCommands::parseRestoreReport),
-                new KeyCommand("importrecord", 6, WRITE, WriteCommands::parseImportRecord));
-    }
-
-    private static KeyCommand defineUpdate(
-            String name, int arity, ReplyFormat format, Function<Request, KeyUpdate> parser) {
-        return new KeyCommand(name, arity, WRITE, (request, _, operation) -> {
-            operation.prepareUpdate(parser.apply(request));
-            return format;
-        });
+                new KeyCommand("importrecord", -6, WRITE, WriteCommands::parseImportRecord));
     }
 
     private static KeyCommand defineSetWithExpiry(String name, ExpiryOption option) {
@@ -85,7 +90,7 @@ final class WriteCommands {
         if (options.isConditional()) {
             ConditionalSet update = options.createUpdate(request, 2);
             operation.prepareUpdate(update);
-            return update.returnsOldValue() ? OLD_VALUE : OK_IF_STORED;
+            return update.returnsOldValue() ? ReplyFormat.RESULT_VALUE : OK_IF_STORED;
         }
         options.prepareBlindWrite(request, 2, operation);
         return ReplyFormat.OK;
@@ -113,6 +118,23 @@ final class WriteCommands {
         return KEY_COUNT;
     }
 
+    private static KeyUpdate parseConditionalDelete(Request request) {
+        if (request.getArgumentCount() == 2) {
+            return Delete.UNCONDITIONAL;
+        }
+        if (request.getArgumentCount() != 4) {
+            throw CommandException.createArityError("delex");
+        }
+        Condition condition = switch (request.getKeyword(2)) {
+            case "ifeq" -> Condition.ofEquality(request.getBytes(3));
+            case "ifne" -> Condition.ofInequality(request.getBytes(3));
+            default ->
+                throw new CommandException(
+                        "ERR the condition must be IFEQ or IFNE, got '%s'".formatted(request.getText(2)));
+        };
+        return new Delete(condition, false);
+    }
+
     private static KeyUpdate createSet(Request request, Condition condition, boolean returnsOldValue) {
         return new ConditionalSet(request.getBytes(2), condition, Expiry.NONE, returnsOldValue);
     }
@@ -131,13 +153,19 @@ final class WriteCommands {
                 new EventTimeWrite(options.getEventTimeMillis(), request.getBytes(3), options.getExpiry()));
     }
 
+    /** {@code IMPORTRECORD key ticket value event_time_ms expires_at_ms [HASH]} */
     private static ReplyFormat parseImportRecord(Request request, int keyIndex, KeyOperation operation) {
+        boolean hash = request.getArgumentCount() == 7 && request.getKeyword(6).equals("hash");
+        if (request.getArgumentCount() > 6 && !hash) {
+            throw CommandException.createSyntaxError();
+        }
         long eventTimeMillis = request.getLong(4);
         var record = new ImportedRecord(
                 request.getBytes(3),
                 Math.max(VersionedValue.NO_EXPIRY, request.getLong(5)),
                 eventTimeMillis == -1 ? OptionalLong.empty() : OptionalLong.of(eventTimeMillis),
-                request.getBytes(2));
+                request.getBytes(2),
+                hash ? ValueType.HASH : ValueType.STRING);
         return operation.prepareCall(new ServiceCall<ImportedRecord.Outcome>(
                 (service, key, call) -> service.importRecord(key, record, call), outcome -> switch (outcome) {
                     case ImportedRecord.Finished(boolean stored) -> Reply.ofInteger(stored ? 1 : 0);

@@ -51,6 +51,18 @@ class JsonLinesTest {
     }
 
     @Test
+    void hashRoundTripsWithTheEventTimesOfItsFields() throws IOException {
+        String line = """
+                {"key":"k","hash":[{"field":"b","value":"","event_time_ms":0},\
+                {"field_base64":"/w==","value_base64":"/wA="}],"expires_at_ms":1900000000000}
+                """;
+
+        assertThat(JsonLineCodec.encodeLine(JsonLineCodec.decodeLine(line)))
+                .asString(UTF_8)
+                .isEqualTo(line);
+    }
+
+    @Test
     void acceptsByteOrderMarkCrlfBlankLinesAndNulls() throws IOException {
         String text =
                 "\uFEFF{\"key\":\"a\",\"value\":\"é\"}\r\n\r\n  \r\n { \"value\" : \"\", \"key\" : \"b\", \"expires_at_ms\": null } ";
@@ -71,6 +83,13 @@ class JsonLinesTest {
             {"key":"k","value":"v","value":"w"}            | field 'value' appears twice
             {"key":"\\u0000tessaline-reservation{ab}ccccccccccccccccc","value":"v"} | which is reserved
             {"key":"k","value":"v","ttl":5}                | unknown field 'ttl'
+            {"key":"k","hash":[]}                          | a hash must have at least one field
+            {"key":"k","hash":"v"}                         | field 'hash' must be a JSON array
+            {"key":"k","hash":[{"field":"f"}]}             | exactly one of the fields 'value' and 'value_base64'
+            {"key":"k","hash":[{"field":"f","hash":[]}]}   | unknown field 'hash'
+            {"key":"k","value":"v","hash":[{"field":"f","value":""}]}                | only in its fields
+            {"key":"k","hash":[{"field":"f","value":""},{"field":"f","value":""}]}   | has the field 'f' twice
+            {"key":"k","hash":[{"field":"f","value":"","event_time_ms":1.8e15}]}     | which looks like microseconds
             {"key":"k","value_base64":"!"}                 | field 'value_base64' is not Base64
             {"key":"k","value":"\\ud800"}                  | expected one valid JSON object
             {"key":"k","value":"v","expires_at_ms":1.5}    | field 'expires_at_ms' must be a non-negative integer

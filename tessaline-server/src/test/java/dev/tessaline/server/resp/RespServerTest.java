@@ -20,6 +20,7 @@ import java.net.BindException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -125,13 +126,75 @@ class RespServerTest {
     }
 
     @Test
-    void runsNoCommandOfAMultiBlock() throws IOException {
+    void runsNoCommandOfABlockWithARefusedOne() throws IOException {
         Client client = startAndConnect(RespSettings.DEFAULT);
+        Map<String, String> errorsByCommand = Map.of(
+                "SET b 1",
+                "must use a single key",
+                "DEL a b",
+                "must use a single key",
+                "PING",
+                "PING is not supported in a MULTI block",
+                "SCAN 0",
+                "SCAN is not supported in a MULTI block",
+                "SETNEWER a 1 v",
+                "SETNEWER is not supported in a MULTI block",
+                "APPEND a " + "v".repeat(65_300),
+                "must have at most 65536 bytes");
+        for (Map.Entry<String, String> entry : errorsByCommand.entrySet()) {
+            assertThat(client.runInline("MULTI")).isEqualTo("+OK");
+            assertThat(client.runInline("SET a 1")).isEqualTo("+QUEUED");
+            assertThat(client.runInline(entry.getKey())).startsWith("-ERR ").contains(entry.getValue());
+            assertThat(client.runInline("EXEC")).startsWith("-EXECABORT ");
+            assertThat(client.runInline("GET a")).isEqualTo("$-1");
+        }
+    }
+
+    @Test
+    void runsNoBlockWhoseWatchHasFailed() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        assertThat(client.runInline("WATCH a b")).contains("must use a single key");
         assertThat(client.runInline("MULTI")).isEqualTo("+OK");
-        assertThat(client.runInline("SET a 1")).startsWith("-ERR transactions are not supported");
+        assertThat(client.runInline("SET a 1")).isEqualTo("+QUEUED");
         assertThat(client.runInline("EXEC")).startsWith("-EXECABORT ");
-        assertThat(client.runInline("SETRANGE a 0 1")).isEqualTo("-ERR SETRANGE is not supported");
-        assertThat(client.runInline("GET a")).isEqualTo("$-1");
+
+        assertThat(client.runInline("WATCH NOQUORUM")).startsWith("-NOQUORUM ");
+        assertThat(client.runInline("MULTI")).isEqualTo("+OK");
+        assertThat(client.runInline("SET NOQUORUM 1")).isEqualTo("+QUEUED");
+        assertThat(client.runInline("EXEC")).isEqualTo("*[]");
+    }
+
+    @Test
+    void refusesAScriptAsAKnownCommand() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        assertThat(client.runInline("EVAL x 0")).isEqualTo("-ERR EVAL is not supported");
+        assertThat(client.runInline("EVALSHA x 1 a")).isEqualTo("-ERR EVALSHA is not supported");
+    }
+
+    @Test
+    void parsesTheConditionsThatRedis7Lacks() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        assertThat(client.runInline("SET a 1 IFNE 1")).isEqualTo("+OK");
+        assertThat(client.runInline("SET a 2 IFNE 1")).isEqualTo("$-1");
+        assertThat(client.runInline("DELEX a IFEQ 2")).isEqualTo(":0");
+        assertThat(client.runInline("DELEX a IFNE 1")).isEqualTo(":0");
+        assertThat(client.runInline("DELEX a IFDEQ 1")).startsWith("-ERR the condition must be IFEQ or IFNE");
+        assertThat(client.runInline("DELEX a IFEQ")).startsWith("-ERR wrong number of arguments");
+        assertThat(client.runInline("DELEX a IFEQ 1")).isEqualTo(":1");
+    }
+
+    @Test
+    void keysBeyondItsBoundIsRefused() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        for (int command = 0; command < 10; command++) {
+            String format = " " + command + ":%d v";
+            assertThat(client.runInline(IntStream.range(0, 5100)
+                            .mapToObj(format::formatted)
+                            .collect(Collectors.joining("", "MSET", ""))))
+                    .isEqualTo("+OK");
+        }
+        assertThat(client.runInline("KEYS none*")).startsWith("-ERR KEYS examines at most 50000 records");
+        assertThat(client.runInline("KEYS {tag}*")).isEqualTo("*[]");
     }
 
     @Test

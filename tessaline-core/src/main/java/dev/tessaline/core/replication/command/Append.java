@@ -8,8 +8,6 @@ import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
-import java.util.Arrays;
-import java.util.Objects;
 
 /** APPEND. A key without a value counts as empty, and the expiry is kept. The number of the result is the new length. */
 @SuppressWarnings("ArrayRecordComponent") // Instances are never compared, and nobody modifies the array.
@@ -20,15 +18,11 @@ public record Append(byte[] suffix) implements KeyUpdate, Encodable {
 
     @Override
     public UpdateResult apply(KeyState state, UpdateTime time) {
-        byte[] prefix = Objects.requireNonNullElse(state.getValue(), new byte[0]);
-        int newLength = prefix.length + suffix.length;
-        if (newLength > VersionedValue.MAX_VALUE_BYTES) {
-            return UpdateResult.ofError(
-                    "string exceeds maximum allowed size (%d bytes)".formatted(VersionedValue.MAX_VALUE_BYTES));
+        if (state.isHash()) {
+            return UpdateResult.WRONG_TYPE;
         }
-        byte[] newValue = Arrays.copyOf(prefix, newLength);
-        System.arraycopy(suffix, 0, newValue, prefix.length, suffix.length);
-        return UpdateResult.ofChange(state.withValue(newValue, state.getExpiresAtMillis(), time), newLength);
+        byte[] prefix = state.getValue();
+        return SetRange.overwriteBytes(state, prefix == null ? 0 : prefix.length, suffix, time);
     }
 
     @Override

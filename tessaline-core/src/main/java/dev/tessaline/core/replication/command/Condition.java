@@ -39,6 +39,10 @@ public record Condition(Kind kind, byte[] operand) implements Encodable {
         return new Condition(reader.readEnum(Kind.values()), reader.readBytes(VersionedValue.MAX_VALUE_BYTES));
     }
 
+    boolean comparesValue() {
+        return kind == Kind.IF_EQUAL || kind == Kind.IF_NOT_EQUAL;
+    }
+
     /** {@code presentValue} is null if the key has none. */
     boolean isSatisfied(byte @Nullable [] presentValue) {
         return switch (kind) {

@@ -31,6 +31,9 @@ public record ConditionalSet(
 
     @Override
     public UpdateResult apply(KeyState state, UpdateTime time) {
+        if (state.isHash() && (returnsOldValue || condition.comparesValue())) {
+            return UpdateResult.WRONG_TYPE;
+        }
         long expiresAtMillis = newExpiry == null ? state.getExpiresAtMillis() : newExpiry.toUnixTime(time.getMillis());
         UpdateResult result = condition.isSatisfied(state.getValue())
                 ? UpdateResult.ofChange(state.withValue(value, expiresAtMillis, time), 1)

@@ -23,6 +23,9 @@ public record Delete(Condition condition, boolean returnsOldValue) implements Ke
 
     @Override
     public UpdateResult apply(KeyState state, UpdateTime time) {
+        if (state.isHash() && (returnsOldValue || condition.comparesValue())) {
+            return UpdateResult.WRONG_TYPE;
+        }
         boolean deletes =
                 state.hasValue() ? condition.isSatisfied(state.getValue()) : condition.kind() == Condition.Kind.ALWAYS;
         UpdateResult result = deletes

@@ -3,6 +3,7 @@ package dev.tessaline.core.replication.command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.KeyState;
 import dev.tessaline.core.replication.UpdateResult;
@@ -108,6 +109,51 @@ class KeyUpdatesTest {
 
         assertThat(append.apply(createState("a"), TIME).number()).isEqualTo(8 << 20);
         assertError(append.apply(createState("ab"), TIME), "string exceeds maximum allowed size (8388608 bytes)");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "ALWAYS, , 0, true",
+        "ALWAYS, old, 1, true",
+        "IF_PRESENT, , 0, false",
+        "IF_EQUAL, old, 1, true",
+        "IF_EQUAL, other, 0, false",
+        "IF_NOT_EQUAL, old, 0, false",
+        "IF_NOT_EQUAL, other, 1, true",
+        "IF_NOT_EQUAL, , 0, false"
+    })
+    void deleteStoresATombstoneOnlyIfItsConditionIsSatisfied(
+            Condition.Kind kind, String oldValue, int expectedNumber, boolean expectedTombstone) {
+        UpdateResult result =
+                new Delete(new Condition(kind, "old".getBytes(UTF_8)), false).apply(createState(oldValue), TIME);
+
+        assertThat(result.number()).isEqualTo(expectedNumber);
+        assertThat(result.newState() != null && !result.newState().hasValue()).isEqualTo(expectedTombstone);
+    }
+
+    @Test
+    void onlyAnExpiryThatHasPassedRaisesTheFloor() {
+        KeyState state = KeyState.of(new EventTimeWrite(1000, NEW_VALUE).toRecord(0));
+
+        KeyState extended = new ChangeExpiry(Expiry.ofTimeToLive(100), 0, false)
+                .apply(state, TIME)
+                .newState();
+        KeyState deleted = new ChangeExpiry(Expiry.ofUnixTime(5000), 0, false)
+                .apply(state, TIME)
+                .newState();
+
+        assertThat(extended.getExpiresAtMillis()).isEqualTo(5100);
+        assertThat(extended.getWriteInfo()).isEqualTo(state.getWriteInfo());
+        assertThat(deleted.hasValue()).isFalse();
+        assertThat(deleted.getWriteInfo().getFloorMillis()).isEqualTo(5000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {(8 << 20) - 2, Long.MAX_VALUE})
+    void setRangeStopsAtTheValueLimit(long offset) {
+        assertError(
+                new SetRange(offset, NEW_VALUE).apply(createState(null), TIME),
+                "string exceeds maximum allowed size (8388608 bytes)");
     }
 
     private static UpdateResult applySet(Expiry expiry, String oldValue) {

@@ -27,7 +27,7 @@ final class CommandExecutor {
         } else {
             SingleKeyCommand command = loop.commandPool().acquire();
             loadFirstOperation(request, definition, keyCount, command);
-            command.replaceRequest(request);
+            command.replaceRequest(request, 0);
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.tessaline.server.resp.connection;
 
 import dev.tessaline.core.replication.EventTimeWrite;
+import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.server.resp.protocol.Arguments;
 import dev.tessaline.server.resp.protocol.CommandException;
 import java.util.Locale;
@@ -28,7 +29,7 @@ public enum ExpiryOption {
     }
 
     /** Returns the option that the argument at {@code index} names, or null. */
-    static @Nullable ExpiryOption findOption(Arguments arguments, int index) {
+    public static @Nullable ExpiryOption findOption(Arguments arguments, int index) {
         for (ExpiryOption option : OPTIONS) {
             if (arguments.isKeyword(index, option.keyword)) {
                 return option;
@@ -46,8 +47,26 @@ public enum ExpiryOption {
         long amount = request.getLong(index);
 
         if (amount <= 0 || amount > (relative ? MAX_TIME_TO_LIVE_MILLIS : Long.MAX_VALUE) / unitMillis) {
-            throw new CommandException("ERR invalid expire time in '%s' command".formatted(request.getKeyword(0)));
+            throw createRangeError(request);
         }
         return amount * unitMillis;
+    }
+
+    /** Parses the positive argument at {@code index}. */
+    public Expiry parseExpiry(Request request, int index) {
+        return new Expiry(parseMillis(request, index), relative);
+    }
+
+    /** Like {@link #parseExpiry}, but an argument that is not positive stands for a time that has passed. */
+    public Expiry parseSignedExpiry(Request request, int index) {
+        long amount = request.getLong(index);
+        if (amount < Long.MIN_VALUE / unitMillis) {
+            throw createRangeError(request);
+        }
+        return amount > 0 ? parseExpiry(request, index) : Expiry.ofUnixTime(1);
+    }
+
+    private static CommandException createRangeError(Request request) {
+        return new CommandException("ERR invalid expire time in '%s' command".formatted(request.getKeyword(0)));
     }
 }

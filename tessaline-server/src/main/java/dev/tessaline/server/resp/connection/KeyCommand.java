@@ -1,8 +1,10 @@
 package dev.tessaline.server.resp.connection;
 
+import dev.tessaline.core.replication.KeyUpdate;
 import dev.tessaline.server.resp.connection.Command.Category;
 import dev.tessaline.server.resp.connection.Command.KeyLayout;
 import dev.tessaline.server.resp.protocol.CommandException;
+import java.util.function.Function;
 
 /**
  * The table row of a command that reads or writes data. {@link CommandExecutor} runs one operation for each of its
@@ -52,6 +54,23 @@ public record KeyCommand(
     /** Defines a command whose only key is its first argument. */
     public KeyCommand(String name, int arity, Effect effect, Parser parser) {
         this(name, arity, effect, KeyLayout.FIRST, Aggregation.LAST, parser);
+    }
+
+    /** Defines a conditional write of the key that is the first argument. */
+    public static KeyCommand defineUpdate(
+            String name, int arity, ReplyFormat format, Function<Request, KeyUpdate> parser) {
+        return new KeyCommand(name, arity, Effect.WRITE, (request, _, operation) -> {
+            operation.prepareUpdate(parser.apply(request));
+            return format;
+        });
+    }
+
+    /** Defines a read of the key that is the first argument. The format must not refer to the request, which is reused. */
+    public static KeyCommand defineRead(String name, int arity, Function<Request, ReplyFormat> parser) {
+        return new KeyCommand(name, arity, Effect.READ, (request, _, operation) -> {
+            operation.prepareGet();
+            return parser.apply(request);
+        });
     }
 
     public Command toCommand() {

@@ -102,7 +102,7 @@ public abstract sealed class KeyOperation extends KeyRequest permits SingleKeyCo
     }
 
     final boolean repliesWithValue() {
-        return replyFormat.equals(ReplyFormat.VALUE);
+        return replyFormat.equals(ReplyFormat.VALUE) && !getRecord().isHash();
     }
 
     final Reply formatReply(boolean keyExisted) {

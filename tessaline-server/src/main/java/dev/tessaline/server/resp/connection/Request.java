@@ -287,7 +287,7 @@ public final class Request implements UnansweredCommand, Redirector.DataCommand 
     }
 
     public void refuse(CommandException cause) {
-        getSession().transactionHasCommands = true;
+        getSession().transaction.markFailed();
         complete(cause.toReply());
     }
 

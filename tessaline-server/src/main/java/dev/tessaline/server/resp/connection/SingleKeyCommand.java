@@ -52,18 +52,18 @@ public final class SingleKeyCommand extends KeyOperation implements UnansweredCo
     /** Null in a complete command if the reply is the value in the record. */
     private @Nullable Reply reply;
 
-    /** Queues this command, whose operation is loaded, in place of {@code request}. */
-    void replaceRequest(Request request) {
+    /** Queues this command, whose operation is loaded, in place of {@code request}. It also holds {@code blockBytes} of earlier requests. */
+    void replaceRequest(Request request, int blockBytes) {
         command = request.getCommand();
         timer = request.getTimer();
         sequenceNumber = request.getSequenceNumber();
         arrivalNanos = request.getArrivalNanos();
         argumentCount = request.getArgumentCount();
         hasKey = command.keys().hasKeys();
-        knownValueBytes = 0;
+        knownValueBytes = getKind() == Kind.UPDATE ? getUpdate().getPaddedValueBytes() : 0;
         complete = false;
-        argumentBytes = 0;
-        commandBytes = OVERHEAD_BYTES + getRecord().getKeyLength();
+        argumentBytes = blockBytes;
+        commandBytes = OVERHEAD_BYTES + getRecord().getKeyLength() + blockBytes;
         Arguments arguments = request.getRawArguments();
         for (int index = FIRST_VALUE_INDEX; index < argumentCount; index++) {
             argumentBytes += arguments.getLength(index);

@@ -15,9 +15,9 @@ public final class WriteOptions {
     private boolean expiryRelative;
     private boolean hasEventTime;
     private long eventTimeMillis;
-    /** The argument index of the last of NX, XX, IFEQ, GET and KEEPTTL, or 0 if the write is blind. */
+    /** The argument index of the last of NX, XX, IFEQ, IFNE, GET and KEEPTTL, or 0 if the write is blind. */
     private int conditionalOptionIndex;
-    /** The argument index of NX, XX or IFEQ, or 0. */
+    /** The argument index of NX, XX, IFEQ or IFNE, or 0. */
     private int conditionIndex;
 
     private boolean returnsOldValue;
@@ -34,7 +34,7 @@ public final class WriteOptions {
     }
 
     /**
-     * Parses {@code [NX | XX | IFEQ value] [GET] [EX n | PX n | EXAT n | PXAT n | KEEPTTL] [EVENTTIME ms]} from {@code
+     * Parses {@code [NX | XX | IFEQ value | IFNE value] [GET] [EX n | PX n | EXAT n | PXAT n | KEEPTTL] [EVENTTIME ms]} from {@code
      * firstIndex}, in any order. The last option is unknown if the event time is already set. As in Redis, the last
      * value of a repeated option counts.
      */
@@ -84,7 +84,7 @@ public final class WriteOptions {
                 checkSyntax(conditionIndex == 0 || request.getRawArguments().isKeyword(conditionIndex, name));
                 conditionIndex = index;
             }
-            case "ifeq" -> {
+            case "ifeq", "ifne" -> {
                 checkSyntax(conditionIndex == 0);
                 conditionIndex = index;
                 return 2;
@@ -129,6 +129,7 @@ public final class WriteOptions {
             case "nx" -> Condition.IF_ABSENT;
             case "xx" -> Condition.IF_PRESENT;
             case "ifeq" -> Condition.ofEquality(request.getBytes(conditionIndex + 1));
+            case "ifne" -> Condition.ofInequality(request.getBytes(conditionIndex + 1));
             default -> Condition.ALWAYS;
         };
         return new ConditionalSet(

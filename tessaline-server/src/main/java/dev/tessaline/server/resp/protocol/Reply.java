@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable reply to a client, independent of the protocol version. {@link ReplyEncoder} serializes it. */
 // The arrays are payloads that are never compared or modified; copying them would double the cost of a large value.
@@ -17,6 +18,8 @@ public sealed interface Reply {
     Reply ZERO = new Int(0);
     Reply ONE = new Int(1);
     Reply NULL = new Encoded("$-1\r\n".getBytes(UTF_8), "_\r\n".getBytes(UTF_8));
+    Reply NULL_ARRAY = new Encoded("*-1\r\n".getBytes(UTF_8), "_\r\n".getBytes(UTF_8));
+    Reply WRONG_TYPE = ofFailure(new RequestException(RequestException.Kind.WRONGTYPE));
 
     /** A reply that is already serialized for both protocol versions. */
     record Encoded(byte[] resp2Bytes, byte[] resp3Bytes) implements Reply {}
@@ -63,9 +66,13 @@ public sealed interface Reply {
         return new Bulk(bytes);
     }
 
-    /** Returns the value of {@code record}, or nil. The caller may reuse {@code record} afterwards. */
+    static Reply ofNullable(byte @Nullable [] bytes) {
+        return bytes == null ? NULL : new Bulk(bytes);
+    }
+
+    /** Returns the string in {@code record}, or nil. The caller may reuse {@code record} afterwards. */
     static Reply ofValue(RecordBuffer record) {
-        if (!record.hasValue()) {
+        if (!record.isString()) {
             return NULL;
         }
         byte[] bytes = record.getValueBytes();

@@ -85,7 +85,7 @@ public final class ReplyWriter {
 
     /** Appends the value of {@code record}, or nil. The caller may reuse {@code record} afterwards. */
     public void writeValue(RecordBuffer record) {
-        if (!record.hasValue()) {
+        if (!record.isString()) {
             writeWholeReply(Reply.NULL);
         } else if (record.isValueShared()) {
             writeBulk(record.getValueBytes());

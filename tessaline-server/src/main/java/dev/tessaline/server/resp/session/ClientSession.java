@@ -33,8 +33,7 @@ public final class ClientSession {
     public String user = Authenticator.DEFAULT_USER;
     public long lastCommandNanos;
     public boolean resp3;
-    public boolean inTransaction;
-    public boolean transactionHasCommands;
+    public final TransactionState transaction = new TransactionState();
 
     @Nullable
     public String name;

@@ -1,0 +1,68 @@
+package dev.tessaline.core.replication.command;
+
+import dev.tessaline.core.replication.Expiry;
+import dev.tessaline.core.replication.KeyState;
+import dev.tessaline.core.replication.KeyUpdate;
+import dev.tessaline.core.replication.UpdateResult;
+import dev.tessaline.core.replication.UpdateTime;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.wire.Encodable;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
+
+/**
+ * The EXPIRE family, PERSIST and GETEX. The number of the result is 1 if the key has a value and all conditions hold. An
+ * expiry that has passed counts as a DEL. Any other keeps the floor and the event time.
+ *
+ * @param newExpiry {@link Expiry#NONE} removes the expiry
+ * @param conditions a set of the flags of this class
+ * @param returnsValue whether the result has the value, which must then be a string
+ */
+public record ChangeExpiry(Expiry newExpiry, int conditions, boolean returnsValue) implements KeyUpdate, Encodable {
+    public static final int IF_NO_EXPIRY = 1;
+    public static final int IF_EXPIRY = 2;
+    public static final int IF_LATER = 4;
+    public static final int IF_EARLIER = 8;
+
+    /** No key satisfies both of these conditions. */
+    public static final int NEVER = IF_NO_EXPIRY | IF_EXPIRY;
+
+    public static ChangeExpiry decode(WireReader reader) {
+        return new ChangeExpiry(Expiry.decode(reader), reader.readVarInt(), reader.readBoolean());
+    }
+
+    @Override
+    public UpdateResult apply(KeyState state, UpdateTime time) {
+        if (state.isHash() && returnsValue) {
+            return UpdateResult.WRONG_TYPE;
+        }
+        long expiresAtMillis = newExpiry.toUnixTime(time.getMillis());
+        UpdateResult result = UpdateResult.ofNoChange(0);
+        if (state.hasValue()
+                && (conditions & ~getSatisfiedConditions(state.getExpiresAtMillis(), expiresAtMillis)) == 0) {
+            boolean expired = Expiry.isExpired(expiresAtMillis, time.now());
+            result = UpdateResult.ofChange(expired ? state.withoutValue(time) : state.withExpiry(expiresAtMillis), 1);
+        }
+        return returnsValue ? result.withValue(state.getValue()) : result;
+    }
+
+    @Override
+    public Expiry getExpiry() {
+        return newExpiry;
+    }
+
+    /** No expiry counts as later than any. */
+    private static int getSatisfiedConditions(long oldMillis, long newMillis) {
+        if (oldMillis == VersionedValue.NO_EXPIRY) {
+            return IF_NO_EXPIRY | IF_EARLIER;
+        }
+        return IF_EXPIRY | (newMillis > oldMillis ? IF_LATER : 0) | (newMillis < oldMillis ? IF_EARLIER : 0);
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+        newExpiry.encode(writer);
+        writer.writeVarInt(conditions);
+        writer.writeBoolean(returnsValue);
+    }
+}

@@ -1,0 +1,249 @@
+package dev.tessaline.server.resp.connection;
+
+import dev.tessaline.core.replication.Expiry;
+import dev.tessaline.core.replication.KeyRequest;
+import dev.tessaline.core.replication.KeyUpdate;
+import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.core.replication.Revision;
+import dev.tessaline.core.replication.UpdateResult;
+import dev.tessaline.core.replication.command.ChangeExpiry;
+import dev.tessaline.core.replication.command.Condition;
+import dev.tessaline.core.replication.command.ConditionalSet;
+import dev.tessaline.core.replication.command.Delete;
+import dev.tessaline.core.runtime.Metrics;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.time.TimeBounds;
+import dev.tessaline.core.update.ReadKey;
+import dev.tessaline.core.update.Transaction;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.server.resp.connection.Command.Category;
+import dev.tessaline.server.resp.connection.Command.KeyLayout;
+import dev.tessaline.server.resp.protocol.CommandException;
+import dev.tessaline.server.resp.protocol.Reply;
+import dev.tessaline.server.resp.session.TransactionState;
+import dev.tessaline.server.resp.session.TransactionState.Step;
+import dev.tessaline.server.resp.session.TransactionState.Watch;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * MULTI, EXEC, DISCARD, WATCH and UNWATCH on one key. Each command of a block becomes an update, and EXEC runs them as
+ * one {@link Transaction}. Clients pipeline a whole block, so a refused command makes its EXEC fail. Thread-safe.
+ */
+public final class TransactionCommands {
+    /** An open block is outside the client buffers, which an idle connection must not hold. So it has a small limit. */
+    private static final int MAX_BLOCK_BYTES = 64 << 10;
+
+    private static final int STEP_OVERHEAD_BYTES = 128;
+    private static final Reply QUEUED = Reply.ofStatus("QUEUED");
+
+    /** Stands for a command whose arguments are invalid. */
+    private static final KeyUpdate NO_CHANGE = new ChangeExpiry(Expiry.NONE, ChangeExpiry.NEVER, false);
+
+    /** WATCH and EXEC as they run: as updates of a key that is known. */
+    private final Command runningWatch = new Command("watch", 2, Category.WRITE, KeyLayout.FIRST, _ -> {});
+
+    private final Command runningExec = new Command("exec", 1, Category.WRITE, KeyLayout.FIRST, _ -> {});
+    private final Metrics.Timer watchTimer;
+    private final Metrics.Timer execTimer;
+
+    public TransactionCommands(ClientMetrics metrics) {
+        watchTimer = metrics.registerCommandTimer(runningWatch);
+        execTimer = metrics.registerCommandTimer(runningExec);
+    }
+
+    public List<Command> getCommands() {
+        return List.of(
+                new Command("multi", 1, Category.TRANSACTION, TransactionCommands::openBlock),
+                new Command("exec", 1, Category.TRANSACTION, this::executeBlock),
+                new Command("discard", 1, Category.TRANSACTION, request -> {
+                    getOpenBlock(request, "DISCARD").clear();
+                    request.complete(Reply.OK);
+                }),
+                new Command("watch", -2, Category.TRANSACTION, KeyLayout.ALL, this::watchKey),
+                new Command("unwatch", 1, request -> {
+                    request.getSession().transaction.clear();
+                    request.complete(Reply.OK);
+                }));
+    }
+
+    /** Adds {@code request} to the open block, or throws {@link CommandException}. {@code definition} is null if it has no key. */
+    public static void queueCommand(Request request, @Nullable KeyCommand definition) {
+        TransactionState block = request.getSession().transaction;
+        if (definition == null || !definition.keys().hasKeys()) {
+            throw refuseInBlock(request.getKeyword(0));
+        }
+        if (!definition.keys().hasCompleteGroups(request.getArgumentCount())) {
+            throw CommandException.createArityError(definition.name());
+        }
+        Key key = parseKey(request);
+        if (definition.keys().countKeys(request.getArgumentCount()) > 1 || !block.tryBindKey(key)) {
+            throw createSecondKeyError();
+        }
+        long stepBytes = STEP_OVERHEAD_BYTES + request.getRawArguments().getSizeBytes();
+        if (block.getSizeBytes() + stepBytes > MAX_BLOCK_BYTES) {
+            throw new CommandException("ERR the commands of a MULTI block must have at most %d bytes, got %d"
+                    .formatted(MAX_BLOCK_BYTES, block.getSizeBytes() + stepBytes));
+        }
+        Step step = parseStep(request, definition);
+        request.getConnection().checkRedirect(request, key.getToken(), Redirector.Effect.MULTI_KEY_WRITE);
+        block.addStep(step, (int) stepBytes);
+        request.complete(QUEUED);
+    }
+
+    private static void openBlock(Request request) {
+        TransactionState block = request.getSession().transaction;
+        // As in Redis, this error does not abort the block.
+        request.complete(block.isOpen() ? Reply.ofError("ERR MULTI calls can not be nested") : Reply.OK);
+        block.open();
+    }
+
+    private void watchKey(Request request) {
+        TransactionState block = request.getSession().transaction;
+        if (block.isOpen()) {
+            request.complete(Reply.ofError("ERR WATCH inside MULTI is not allowed"));
+            return;
+        }
+        Watch watch = block.beginWatch();
+        boolean wasIncomplete = watch.incomplete;
+        watch.incomplete = true;
+        Key key = parseKey(request);
+        if (request.getArgumentCount() > 2 || !block.tryBindKey(key)) {
+            throw createSecondKeyError();
+        }
+        watch.incomplete = wasIncomplete;
+        if (watch.revision != null) {
+            request.complete(Reply.OK);
+            return;
+        }
+        ClientConnection connection = request.getConnection();
+        request.setCommand(runningWatch, watchTimer);
+        // A pipelined EXEC needs the revision.
+        connection.addBarrier(submitUpdate(request, key, ReadKey.REVISION, 0, (operation, _) -> {
+            watch.revision = Revision.decode(createReader(operation.getUpdateResult()));
+            return Reply.OK;
+        }));
+    }
+
+    private void executeBlock(Request request) {
+        TransactionState block = getOpenBlock(request, "EXEC");
+        Key key = block.getKey();
+        Watch watch = block.findWatch();
+        if (block.hasFailed()) {
+            request.complete(Reply.ofError("EXECABORT Transaction discarded because of previous errors."));
+        } else if (watch != null && watch.revision == null) {
+            request.complete(Reply.NULL_ARRAY);
+        } else if (key == null) {
+            request.complete(Reply.ofArray());
+        } else {
+            List<Step> steps = block.getSteps();
+            var transaction = new Transaction(
+                    watch == null ? null : watch.revision,
+                    steps.stream().map(Step::update).toList());
+            request.setCommand(runningExec, execTimer);
+            submitUpdate(
+                    request,
+                    key,
+                    transaction,
+                    block.getSizeBytes(),
+                    (operation, _) -> formatResults(steps, operation.getUpdateResult()));
+        }
+        block.clear();
+    }
+
+    private static SingleKeyCommand submitUpdate(
+            Request request, Key key, KeyUpdate update, int blockBytes, ReplyFormat format) {
+        SingleKeyCommand command =
+                request.getConnection().getAdmission().getLoop().commandPool().acquire();
+        command.parseArguments(request, KeyCommand.defineUpdate("exec", 1, format, _ -> update), 0);
+        command.getRecord().setKey(key);
+        command.replaceRequest(request, blockBytes);
+        return command;
+    }
+
+    /** As in Redis, invalid arguments fail only their own command, when the block runs. */
+    private static Step parseStep(Request request, KeyCommand definition) {
+        var operation = new MultiKeyOperation();
+        ReplyFormat format;
+        try {
+            format = definition.parser().parseOperation(request, 1, operation);
+        } catch (CommandException refusal) {
+            return new Step(NO_CHANGE, _ -> refusal.toReply());
+        }
+        if (operation.findServiceCall() != null) {
+            throw refuseInBlock(definition.name());
+        }
+        KeyUpdate update = switch (operation.getKind()) {
+            case GET -> ReadKey.RECORD;
+            case SET ->
+                new ConditionalSet(operation.getRecord().toValue(), Condition.ALWAYS, operation.getExpiry(), false);
+            case DELETE -> Delete.UNCONDITIONAL;
+            case UPDATE -> operation.getUpdate();
+            case SET_NEWER -> throw refuseInBlock("setnewer");
+        };
+        if (operation.getKind() != KeyRequest.Kind.GET && operation.getKind() != KeyRequest.Kind.DELETE) {
+            request.checkKeyWritable(1);
+        }
+        boolean returnsArray = definition.aggregation() == KeyCommand.Aggregation.VALUES;
+        return new Step(update, result -> {
+            Reply reply = formatResult(update, format, result);
+            return returnsArray ? Reply.ofArray(reply) : reply;
+        });
+    }
+
+    private static Reply formatResults(List<Step> steps, UpdateResult result) {
+        List<UpdateResult> results = Transaction.decodeResults(result);
+        return results == null
+                ? Reply.NULL_ARRAY
+                : Reply.ofArray(IntStream.range(0, steps.size())
+                        .mapToObj(index -> steps.get(index).format().apply(results.get(index)))
+                        .toList());
+    }
+
+    /** Gives {@code format} an operation in the state in which the command would have left it outside a block. */
+    private static Reply formatResult(KeyUpdate update, ReplyFormat format, UpdateResult result) {
+        RequestException error = result.error();
+        if (error != null) {
+            return Reply.ofFailure(error);
+        }
+        var operation = new MultiKeyOperation();
+        operation.setUpdateResult(result);
+        if (update == ReadKey.RECORD) {
+            operation.getRecord().setRecord(VersionedValue.decode(createReader(result)));
+            operation.setReadTime(TimeBounds.ofExact(result.number()));
+        }
+        return format.formatReply(operation, result.number() == 1);
+    }
+
+    private static WireReader createReader(UpdateResult result) {
+        return new WireReader(Objects.requireNonNull(result.value()));
+    }
+
+    private static Key parseKey(Request request) {
+        request.checkKeyLength(1);
+        return Key.of(request.getBytes(1));
+    }
+
+    private static TransactionState getOpenBlock(Request request, String commandName) {
+        TransactionState block = request.getSession().transaction;
+        if (!block.isOpen()) {
+            throw new CommandException("ERR %s without MULTI".formatted(commandName));
+        }
+        return block;
+    }
+
+    private static CommandException refuseInBlock(String commandName) {
+        return new CommandException("ERR %s is not supported in a MULTI block, so no command of this block is run"
+                .formatted(commandName.toUpperCase(Locale.ROOT)));
+    }
+
+    private static CommandException createSecondKeyError() {
+        return new CommandException(
+                "ERR a MULTI block and its WATCH must use a single key, because only one key changes"
+                        + " atomically; no command of this block is run. For several keys, use a pipeline without a transaction");
+    }
+}

@@ -1,0 +1,97 @@
+package dev.tessaline.server.resp.session;
+
+import dev.tessaline.core.replication.KeyUpdate;
+import dev.tessaline.core.replication.Revision;
+import dev.tessaline.core.replication.UpdateResult;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.server.resp.protocol.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The MULTI block and the WATCH of a connection, which share one key. Confined to that connection's loop. */
+public final class TransactionState {
+    private final List<Step> steps = new ArrayList<>(0);
+    private boolean open;
+    private boolean failed;
+    private int sizeBytes;
+    private @Nullable Key key;
+    private @Nullable Watch watch;
+
+    /** A queued command. {@code format} also gets a result that is an error. */
+    public record Step(KeyUpdate update, Function<UpdateResult, Reply> format) {}
+
+    /** The outcome of a WATCH. */
+    public static final class Watch {
+        /** Null if the WATCH has failed, which counts as a change of the key. */
+        public @Nullable Revision revision;
+
+        /** Whether a WATCH of a further key was refused, so that the block must not run. */
+        public boolean incomplete;
+    }
+
+    public boolean isOpen() {
+        return open;
+    }
+
+    public void open() {
+        open = true;
+    }
+
+    /** Makes the EXEC of the open block fail, if there is one. */
+    public void markFailed() {
+        failed |= open;
+    }
+
+    public boolean hasFailed() {
+        return failed || (watch != null && watch.incomplete);
+    }
+
+    public @Nullable Key getKey() {
+        return key;
+    }
+
+    /** Returns false if the block or the WATCH already has another key. */
+    public boolean tryBindKey(Key newKey) {
+        if (key == null) {
+            key = newKey;
+        }
+        return key.equals(newKey);
+    }
+
+    public @Nullable Watch findWatch() {
+        return watch;
+    }
+
+    /** Returns the present watch, or else a new one. */
+    public Watch beginWatch() {
+        if (watch == null) {
+            watch = new Watch();
+        }
+        return watch;
+    }
+
+    public List<Step> getSteps() {
+        return List.copyOf(steps);
+    }
+
+    public int getSizeBytes() {
+        return sizeBytes;
+    }
+
+    public void addStep(Step step, int stepBytes) {
+        steps.add(step);
+        sizeBytes += stepBytes;
+    }
+
+    /** Ends the block and the WATCH. */
+    public void clear() {
+        steps.clear();
+        open = false;
+        failed = false;
+        sizeBytes = 0;
+        key = null;
+        watch = null;
+    }
+}
