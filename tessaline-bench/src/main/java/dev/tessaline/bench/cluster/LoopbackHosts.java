@@ -11,7 +11,7 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class LoopbackHosts implements NodeHosts {
     private static final String HOST = "127.0.0.1";
     /** The client ports span less than the peer port offset, and all ports are below Linux's ephemeral range. */
-    private static final int MIN_RANDOM_PORT = 29_000;
+    private static final int MIN_RANDOM_PORT = 28_000;
 
     private static final int RANDOM_PORT_COUNT = 1000;
 
@@ -34,7 +34,7 @@ public final class LoopbackHosts implements NodeHosts {
     private NodeAddress findFreeAddress() throws IOException {
         for (int attempt = 0; attempt < RANDOM_PORT_COUNT; attempt++) {
             NodeAddress address = new NodeAddress(HOST, MIN_RANDOM_PORT + nextOffset++ % RANDOM_PORT_COUNT);
-            if (isFree(address.port()) && isFree(address.getPeerPort()) && isFree(address.getHttpPort())) {
+            if (address.listPorts().stream().allMatch(LoopbackHosts::isFree)) {
                 return address;
             }
         }

@@ -194,7 +194,8 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf> {
             sendText(this::closeOnFailure, "AUTH", password);
         }
         if (!settings.followsRedirects()) {
-            // The reply is ignored, so that Redis can be measured too.
+            // Earlier releases redirect on the client port too. The reply is ignored, so that Redis can be measured
+            // too.
             sendText(_ -> {}, "CLIENT", "NO-REDIRECT", "ON");
         }
         sendText(this::finishHandshake, "PING");

@@ -12,6 +12,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -60,10 +61,11 @@ public final class RespDriver implements Driver, AutoCloseable {
         loader.setHosts(hosts);
     }
 
-    /** Returns the node that the present slot map names for {@code key}. */
+    /** Returns the node that the present slot map names for {@code key}, by its listed address if it has one. */
     public NodeAddress findSlotNode(byte[] key) {
         return loader.getSlotMap().getNodes(KeyTokens.computeSlot(key)).stream()
                 .findFirst()
+                .map(node -> Objects.requireNonNullElse(SlotMap.findListedHost(loader.getHosts(), node), node))
                 .orElseThrow(
                         () -> new IllegalStateException("no slot map is loaded with routing " + settings.routing()));
     }

@@ -77,8 +77,9 @@ final class RoutingSession implements Driver.Session {
                 return cached;
             }
             for (NodeAddress node : slotMap.getNodes(slot)) {
-                if (settings.routing() == Routing.SLOTS || hosts.contains(node)) {
-                    ConnectionPool pool = getPool(node);
+                NodeAddress target = settings.routing() == Routing.SLOTS ? node : SlotMap.findListedHost(hosts, node);
+                if (target != null) {
+                    ConnectionPool pool = getPool(target);
                     poolsBySlot[slot] = pool;
                     return pool;
                 }

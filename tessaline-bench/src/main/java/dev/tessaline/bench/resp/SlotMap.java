@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The result of CLUSTER SLOTS. Immutable. */
 final class SlotMap {
@@ -39,6 +40,15 @@ final class SlotMap {
     /** Returns every node, with repetitions. */
     Stream<NodeAddress> streamNodes() {
         return nodesBySlot.stream().flatMap(List::stream);
+    }
+
+    /** Returns the one of {@code hosts} whose client port or cluster port is {@code endpoint}, or null. */
+    static @Nullable NodeAddress findListedHost(List<NodeAddress> hosts, NodeAddress endpoint) {
+        return hosts.stream()
+                .filter(host -> host.equals(endpoint)
+                        || (host.host().equals(endpoint.host()) && host.getClusterPort() == endpoint.port()))
+                .findFirst()
+                .orElse(null);
     }
 
     private static NodeAddress parseAddress(RespReply node) {

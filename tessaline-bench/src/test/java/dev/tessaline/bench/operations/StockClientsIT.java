@@ -68,7 +68,8 @@ class StockClientsIT {
                 cluster.getNode(1).kill();
                 assertThat(runProgram("redis-cli", "-p", address.port(), "CLUSTER", "NODES")
                                 .assertSuccess())
-                        .doesNotContain(cluster.getNode(1).getAddress() + "@");
+                        .contains(":" + address.getClusterPort() + "@")
+                        .doesNotContain(":" + cluster.getNode(1).getAddress().getClusterPort() + "@");
                 cluster.waitUntilDown(cluster.getNode(0), cluster.getNode(1), TIMEOUT);
             });
             // A cluster client has connections to the dead node, and fails on them until it reloads its slot map.

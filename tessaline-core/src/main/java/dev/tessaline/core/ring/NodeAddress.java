@@ -3,20 +3,27 @@ package dev.tessaline.core.ring;
 import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
+import java.util.List;
 
 /** The host and client port of a node. Its other ports follow from the client port. */
 public record NodeAddress(String host, int port) implements Encodable {
     private static final int PEER_PORT_OFFSET = 1000;
     public static final int HTTP_PORT_OFFSET = 2000;
+    public static final int CLUSTER_PORT_OFFSET = 3000;
     private static final int MAX_HOST_LENGTH = 253;
-    public static final int MAX_PORT = 65535 - HTTP_PORT_OFFSET;
+
+    /** The highest client port with which a node starts. */
+    public static final int MAX_PORT = 65535 - CLUSTER_PORT_OFFSET;
+
+    /** Releases without a cluster port may have stored this one. */
+    private static final int MAX_STORED_PORT = 65535 - HTTP_PORT_OFFSET;
 
     public NodeAddress {
         if (host.isEmpty() || host.length() > MAX_HOST_LENGTH || !host.chars().allMatch(NodeAddress::isHostCharacter)) {
             throw new IllegalArgumentException("host must be a host name or an IP address, got '%s'".formatted(host));
         }
-        if (port < 1 || port > MAX_PORT) {
-            throw new IllegalArgumentException("port must be in [1, %d], got %d".formatted(MAX_PORT, port));
+        if (port < 1 || port > MAX_STORED_PORT) {
+            throw new IllegalArgumentException("port must be in [1, %d], got %d".formatted(MAX_STORED_PORT, port));
         }
     }
 
@@ -49,6 +56,16 @@ public record NodeAddress(String host, int port) implements Encodable {
 
     public int getHttpPort() {
         return port + HTTP_PORT_OFFSET;
+    }
+
+    /** Returns the port that slot maps name. It differs from the client port only in that it may redirect. */
+    public int getClusterPort() {
+        return port + CLUSTER_PORT_OFFSET;
+    }
+
+    /** Returns every TCP port of the node. */
+    public List<Integer> listPorts() {
+        return List.of(port, getPeerPort(), getHttpPort(), getClusterPort());
     }
 
     @Override

@@ -23,7 +23,7 @@ public final class AddressOptions {
             paramLabel = "PORT",
             defaultValue = "" + NodeOptions.DEFAULT_PORT,
             description =
-                    "Client port. Peers use PORT+1000 (TCP and UDP) and HTTP uses PORT+2000. Default: ${DEFAULT-VALUE}.")
+                    "Client port. Peers use PORT+1000 (TCP and UDP), HTTP PORT+2000 and cluster clients PORT+3000. Default: ${DEFAULT-VALUE}.")
     private int port;
 
     @Option(
@@ -40,7 +40,8 @@ public final class AddressOptions {
     @Option(
             names = "--advertise",
             paramLabel = "HOST[:PORT]",
-            description = "Address that clients connect to; peers use its PORT+1000. Default: --listen and --port.")
+            description =
+                    "Address that clients connect to; peers use its PORT+1000, and cluster clients its PORT+3000. Default: --listen and --port.")
     private @Nullable String advertisedAddress;
 
     private @Nullable InetAddress listenAddress;
@@ -53,6 +54,7 @@ public final class AddressOptions {
                             .formatted(listenHost));
         }
         var _ = getLocalAddress();
+        NodeOptions.checkRange("the port of --advertise", getAdvertisedAddress().port(), 1, NodeAddress.MAX_PORT);
         InetAddress literal = NetUtil.createInetAddressFromIpAddressString(
                 getAdvertisedAddress().host());
         if (literal != null && (literal.isAnyLocalAddress() || literal.isMulticastAddress())) {

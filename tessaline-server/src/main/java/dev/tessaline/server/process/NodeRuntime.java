@@ -1,5 +1,6 @@
 package dev.tessaline.server.process;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.node.Node;
 import dev.tessaline.core.node.admin.HealthMonitor;
@@ -27,6 +28,7 @@ import dev.tessaline.server.monitoring.PrometheusMetrics;
 import dev.tessaline.server.monitoring.RecentActivity;
 import dev.tessaline.server.resp.NodeStatistics;
 import dev.tessaline.server.resp.RespServer;
+import dev.tessaline.server.resp.slots.SlotHints;
 import dev.tessaline.server.storage.StorageEngine;
 import dev.tessaline.server.storage.directory.DiskProof;
 import dev.tessaline.server.storage.directory.ResourceScope;
@@ -151,20 +153,22 @@ final class NodeRuntime {
         HealthMetrics.registerGauges(metrics, node.getHealthMonitor(), node.getHealth());
     }
 
-    /** Binds the three ports and starts the protocol. */
+    /** Binds the ports and starts the protocol. */
     void start() throws IOException {
         NodeAddress address = options.getAddressOptions().getLocalAddress();
         resources.add(respServer::close);
         respServer.bind(getListenAddress(address.port()));
+        respServer.bindClusterPort(getListenAddress(address.getClusterPort()));
         resources.add(network.bind());
         HttpServer httpServer = resources.add(new HttpServer(httpRoutes));
         httpServer.bind(getListenAddress(address.getHttpPort()));
         log.info(
-                "listening for clients on %s, peers on port %d and HTTP on port %d; advertising %s; rack %s, data in %s"
+                "listening for clients on %s, peers on port %d, HTTP on port %d and cluster clients on port %d; advertising %s; rack %s, data in %s"
                         .formatted(
                                 address,
                                 address.getPeerPort(),
                                 address.getHttpPort(),
+                                address.getClusterPort(),
                                 options.getAddressOptions().getAdvertisedAddress(),
                                 options.getRack(),
                                 options.getDataDirectory()));
@@ -186,7 +190,7 @@ final class NodeRuntime {
     void drain(boolean hasLeft) throws InterruptedException {
         httpRoutes.startDraining();
         loops.getControlLoop().execute(node::announceStop);
-        respServer.handOverClients(hasLeft);
+        respServer.redirectClusterClients(hasLeft);
         respServer.drain(CLIENT_DRAIN_TIMEOUT);
         Thread.sleep(PEER_DRAIN_DELAY);
     }
@@ -278,10 +282,13 @@ final class NodeRuntime {
             warmUp.startIfBusy(() -> founder || network.hasAcceptedDataConnection() || fetchPeerLoad());
             startMonitoring();
             respServer.startServing(
-                    node.getClusterView(),
-                    node.startSlotReports(respServer::getCommandTotal),
-                    network,
-                    localProcess.getNodeId(),
+                    new SlotHints.Inputs(
+                            node.getClusterView(),
+                            node.startSlotReports(respServer::getCommandTotal),
+                            network,
+                            network.getControlEndpoint(),
+                            localProcess.getNodeId(),
+                            () -> localProcess.isActive(FeatureLevel.LEVEL_5)),
                     IntStream.range(0, loops.getDataLoops().size())
                             .mapToObj(node::getCoordinator)
                             .toList());

@@ -176,12 +176,12 @@ final class ScratchCluster implements Closeable {
                 return address;
             }
         }
-        throw new IOException("no address had three free ports in %d attempts".formatted(MAX_ADDRESS_ATTEMPTS));
+        throw new IOException("no address had four free ports in %d attempts".formatted(MAX_ADDRESS_ATTEMPTS));
     }
 
     static boolean hasFreePorts(NodeAddress address) throws IOException {
         try {
-            for (int port : List.of(address.port(), address.getPeerPort(), address.getHttpPort())) {
+            for (int port : address.listPorts()) {
                 bindAndRelease(port);
             }
             return true;
@@ -197,9 +197,9 @@ final class ScratchCluster implements Closeable {
         }
     }
 
-    /** Uses {@code freePort} as the HTTP port, or as the client port if that would otherwise be privileged. */
+    /** Uses {@code freePort} as the cluster port, or as the client port if that would otherwise be privileged. */
     static NodeAddress createAddress(int freePort) {
-        int lowerPort = freePort - NodeAddress.HTTP_PORT_OFFSET;
+        int lowerPort = freePort - NodeAddress.CLUSTER_PORT_OFFSET;
         return new NodeAddress(NodeOptions.LOOPBACK_HOST, lowerPort >= MIN_UNPRIVILEGED_PORT ? lowerPort : freePort);
     }
 }

@@ -70,7 +70,8 @@ final class WarmUpClient implements Closeable {
     void reconnect() throws IOException, InterruptedException {
         close();
         for (int index = 0; index < CONNECTIONS_PER_NODE * addresses.size(); index++) {
-            connect(addresses.get(index % addresses.size()));
+            NodeAddress address = addresses.get(index % addresses.size());
+            connect(address.host(), index < clusterPipelines.size() ? address.getClusterPort() : address.port());
         }
         Socket socket = sockets.get(random.nextInt(sockets.size()));
         socket.getOutputStream().write(burst);
@@ -103,8 +104,8 @@ final class WarmUpClient implements Closeable {
         }
     }
 
-    private Socket connect(NodeAddress address) throws IOException {
-        Socket socket = new Socket(InetAddress.ofLiteral(address.host()), address.port());
+    private Socket connect(String host, int port) throws IOException {
+        Socket socket = new Socket(InetAddress.ofLiteral(host), port);
         sockets.add(socket);
         socket.setTcpNoDelay(true);
         socket.setSoTimeout(REPLY_TIMEOUT_MILLIS);
@@ -122,7 +123,7 @@ final class WarmUpClient implements Closeable {
     }
 
     private BitSet fetchSlots(NodeAddress address) throws IOException {
-        Socket socket = connect(address);
+        Socket socket = connect(address.host(), address.port());
         socket.getOutputStream().write(encodePipeline(encodeCommand("CLUSTER", "NODES")));
         String nodes = new String(replyBuffer, 0, readReplies(socket), US_ASCII);
         BitSet slots = new BitSet();

@@ -41,11 +41,10 @@ final class ClusterCommands {
             SlotHints hints = server.getBackend().slotHints();
             request.getConnection().suspendDispatchUntilComplete(request);
             EventLoop dataLoop = request.getConnection().getLoop();
-            server.getControlLoop()
-                    .execute(() -> hints.loadTopology(topology -> {
-                        Reply reply = query.apply(topology);
-                        dataLoop.execute(() -> request.completeIfFits(reply));
-                    }));
+            server.getControlLoop().execute(() -> {
+                Reply reply = query.apply(hints.getTopology());
+                dataLoop.execute(() -> request.completeIfFits(reply));
+            });
         });
     }
 }

@@ -7,6 +7,7 @@ import dev.tessaline.server.resp.connection.ServerState;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.session.Authenticator;
+import dev.tessaline.server.resp.session.ClientLibrary;
 import dev.tessaline.server.resp.session.ClientSession;
 import dev.tessaline.server.resp.session.ClientSession.Access;
 import java.util.List;
@@ -32,7 +33,8 @@ final class ConnectionCommands {
                 new Command("getname", 2, ConnectionCommands::runGetName),
                 new Command("setname", 3, ConnectionCommands::runSetName),
                 new Command("setinfo", 4, ConnectionCommands::runSetInfo),
-                new Command("no-redirect", 3, ConnectionCommands::runNoRedirect));
+                new Command("no-redirect", 3, ConnectionCommands::runNoRedirect),
+                new Command("maint_notifications", -3, ConnectionCommands::runMaintNotifications));
         return List.of(
                 new Command("hello", -1, Category.HANDSHAKE, this::runHello),
                 new Command("auth", -2, Category.HANDSHAKE, this::runAuth),
@@ -120,8 +122,7 @@ final class ConnectionCommands {
 
     private static void runSetInfo(Request request) {
         if (request.getKeyword(2).equals("lib-name")) {
-            request.getSession().libraryAddsKeyCounts = request.getKeyword(3).startsWith("go-redis");
-            request.getSession().redirectPolicy.setLibraryName(request.getKeyword(3));
+            request.getSession().library = ClientLibrary.fromName(request.getKeyword(3));
         }
         request.complete(Reply.OK);
     }
@@ -164,11 +165,23 @@ final class ConnectionCommands {
     }
 
     private static void runNoRedirect(Request request) {
+        request.getSession().redirectsDisabled = parseSwitch(request);
+        request.complete(Reply.OK);
+    }
+
+    /** Further arguments describe the address in a message that is never sent. */
+    private static void runMaintNotifications(Request request) {
+        request.getSession().subscribesToMap = parseSwitch(request);
+        request.complete(Reply.OK);
+        // The first call only records the present slots.
+        request.getConnection().pushMapChanges();
+    }
+
+    private static boolean parseSwitch(Request request) {
         String mode = request.getKeyword(2);
         if (!mode.equals("on") && !mode.equals("off")) {
             throw CommandException.createSyntaxError();
         }
-        request.getSession().redirectPolicy.setEnabled(mode.equals("off"));
-        request.complete(Reply.OK);
+        return mode.equals("on");
     }
 }

@@ -4,9 +4,6 @@ import dev.tessaline.core.health.Problem;
 import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.context.RequestHealth;
-import dev.tessaline.core.ring.ClusterView;
-import dev.tessaline.core.ring.NodeId;
-import dev.tessaline.core.ring.SlotReports;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Metrics;
@@ -22,7 +19,6 @@ import dev.tessaline.server.resp.slots.SlotHints;
 import dev.tessaline.server.system.TcpSockets;
 import dev.tessaline.server.transport.EventLoops;
 import dev.tessaline.server.transport.NettyEventLoop;
-import dev.tessaline.server.transport.PeerReachability;
 import dev.tessaline.server.transport.Sockets;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -78,6 +74,7 @@ public final class RespServer implements AutoCloseable {
     private final EventLoops loops;
     private final Supplier<@Nullable SslContext> sslContextSource;
     private final HandshakeExecutor handshakes;
+    private final AcceptLimiter acceptLimiter;
     private final ServerState state;
     private final CommandTable commands;
     private final ChannelGroup clientChannels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
@@ -97,25 +94,36 @@ public final class RespServer implements AutoCloseable {
         this.sslContextSource = sslContextSource;
         this.handshakes =
                 new HandshakeExecutor(Math.ceilDiv(loops.getDataLoops().size(), 2));
+        this.acceptLimiter = new AcceptLimiter(settings.maxConnections());
         this.state = new ServerState(settings, loops, clock, clusterClock, metrics);
         this.commands = new CommandTable(state, adminHandler, statistics);
     }
 
-    /** Starts to accept connections, and returns the bound address. */
+    /** Starts to accept connections that are never redirected, and returns the bound address. */
     public InetSocketAddress bind(InetSocketAddress address) throws BindException {
+        return bindPort(address, false);
+    }
+
+    /** Like {@link #bind}, for the port that the slot map names. Only its connections can get {@code MOVED}. */
+    public InetSocketAddress bindClusterPort(InetSocketAddress address) throws BindException {
+        return bindPort(address, true);
+    }
+
+    private InetSocketAddress bindPort(InetSocketAddress address, boolean clusterPort) throws BindException {
         ChannelFuture binding = new ServerBootstrap()
                 .group(loops.getControlLoop().getNettyLoop(), loops.getDataGroup())
                 .channel(EventLoops.SERVER_CHANNEL)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .handler(new AcceptLimiter(settings.maxConnections()))
+                .handler(acceptLimiter)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEPALIVE_IDLE_SECONDS)
                 .childOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), KEEPALIVE_INTERVAL_SECONDS)
                 .childOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT), KEEPALIVE_PROBE_COUNT)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
-                .childHandler(Sockets.createInitializer(this::acceptConnection))
+                .childHandler(Sockets.createInitializer(channel -> acceptConnection(channel, clusterPort)))
                 .bind(address);
-        Channel listener = Sockets.awaitBind(binding, "clients", address);
+        Channel listener =
+                Sockets.awaitBind(binding, clusterPort ? "cluster clients (client port + 3000)" : "clients", address);
         listeners.add(listener);
         var boundAddress = (InetSocketAddress) listener.localAddress();
         TcpSockets.setUserTimeout(boundAddress.getPort(), UNACKNOWLEDGED_TIMEOUT);
@@ -127,19 +135,13 @@ public final class RespServer implements AutoCloseable {
      *
      * @param services the coordinator of each data loop, in the order of {@link EventLoops#getDataLoops}
      */
-    public void startServing(
-            ClusterView cluster,
-            SlotReports slotReports,
-            PeerReachability reachability,
-            NodeId localId,
-            List<? extends KeyValueService> services) {
+    public void startServing(SlotHints.Inputs slotInputs, List<? extends KeyValueService> services) {
         SlotHints slotHints = new SlotHints(
                 loops.getControlLoop(),
-                cluster,
-                slotReports,
-                reachability,
-                localId,
-                () -> state.getConnectionCount().get() > 0);
+                state.getClock(),
+                slotInputs,
+                () -> state.getConnectionCount().get() > 0,
+                () -> state.getDataLoops().forEach(loop -> loop.eventLoop().execute(loop::pushMapChanges)));
         state.setBackend(new ServerState.Backend(List.copyOf(services), slotHints));
     }
 
@@ -167,11 +169,11 @@ public final class RespServer implements AutoCloseable {
      * Keeps serving while cluster clients are redirected to other nodes. Call it after the stop is announced; it blocks.
      *
      * @param awaitIdleClients whether to stay, for some seconds more, for connected cluster clients that are idle or cannot be
-     *     redirected. They learn of the stop only from their next command or their next periodic reload of the slot map.
+     *     redirected. Without a subscription, they learn of the stop only from their next command or their next periodic reload of the slot map.
      */
-    public void handOverClients(boolean awaitIdleClients) throws InterruptedException {
+    public void redirectClusterClients(boolean awaitIdleClients) throws InterruptedException {
         if (!clientChannels.isEmpty()) {
-            state.handOverClients(awaitIdleClients);
+            state.redirectClusterClients(awaitIdleClients);
         }
     }
 
@@ -209,7 +211,7 @@ public final class RespServer implements AutoCloseable {
         handshakes.close();
     }
 
-    private void acceptConnection(Channel channel) {
+    private void acceptConnection(Channel channel, boolean clusterPort) {
         SslContext sslContext = sslContextSource.get();
         if (sslContext != null) {
             channel.pipeline().addLast(handshakes.createHandler(sslContext, channel));
@@ -225,10 +227,12 @@ public final class RespServer implements AutoCloseable {
                 .setRecvByteBufAllocator(
                         new AdaptiveRecvByteBufAllocator(MIN_CHUNK_BYTES, MIN_CHUNK_BYTES, chunkBytes));
         ClientConnection connection = new ClientConnection(state, commands, channel, loopIndex, chunkBytes);
+        connection.getSession().followsSlotMap = clusterPort;
         channel.pipeline().addLast(connection.getSocket());
         state.getDataLoop(loopIndex).connections().add(connection);
         Cancellable stallCheck = connection.getLoop().scheduleRepeatedly(STALL_CHECK_INTERVAL, () -> {
             connection.trimMemory();
+            connection.pushMapChanges();
             connection
                     .getSocket()
                     .checkStall(

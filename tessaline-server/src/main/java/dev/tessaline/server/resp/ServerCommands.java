@@ -12,6 +12,7 @@ import dev.tessaline.server.resp.connection.ServerState;
 import dev.tessaline.server.resp.diagnostics.SlowLog;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
+import dev.tessaline.server.resp.session.ClientLibrary;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
@@ -127,7 +128,8 @@ final class ServerCommands {
     private void runDbSize(Request request) {
         server.checkMember();
         request.complete(Reply.ofInteger(
-                request.getSession().libraryAddsKeyCounts
+                // go-redis sends DBSIZE to every node, and adds up the replies.
+                request.getSession().library == ClientLibrary.GO_REDIS
                         ? computeKeyShare()
                         : statistics.clusterKeyCount().getAsLong()));
     }

@@ -12,13 +12,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ScratchClusterTest {
     @ParameterizedTest
-    @ValueSource(ints = {1024, 2000, 3023, 3024, 32_768, 65_535})
+    @ValueSource(ints = {1024, 2000, 4023, 4024, 32_768, 65_535})
     void derivesUnprivilegedPortsFromAnyEphemeralPort(int freePort) {
         NodeAddress address = ScratchCluster.createAddress(freePort);
 
         assertThat(address.port()).isGreaterThanOrEqualTo(1024);
-        assertThat(address.getHttpPort()).isLessThanOrEqualTo(65_535);
-        assertThat(freePort).isIn(address.port(), address.getHttpPort());
+        assertThat(address.getClusterPort()).isLessThanOrEqualTo(65_535);
+        assertThat(freePort).isIn(address.port(), address.getClusterPort());
     }
 
     @Test

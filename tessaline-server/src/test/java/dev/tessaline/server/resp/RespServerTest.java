@@ -450,10 +450,10 @@ class RespServerTest {
         server = new TestServer(RespSettings.DEFAULT);
         server.startServing(cluster);
         List<String> lines = server.connect().runInline("CLUSTER NODES").lines().toList();
-        assertThat(lines).noneMatch(line -> line.contains(":7003@"));
-        assertThat(listPortsWithSlots()).containsExactly("7000", "7001", "7002");
+        assertThat(lines).noneMatch(line -> line.contains(":10003@"));
+        assertThat(listPortsWithSlots()).containsExactly("10000", "10001", "10002");
         assertThat(lines.getFirst())
-                .containsPattern("^[0-9a-f]{40} 127.0.0.1:7000@8000 myself,master - 0 0 0 connected \\d");
+                .containsPattern("^[0-9a-f]{40} 127.0.0.1:10000@8000 myself,master - 0 0 0 connected \\d");
     }
 
     @Test
@@ -462,7 +462,7 @@ class RespServerTest {
         server = new TestServer(RespSettings.DEFAULT);
         server.startServing(cluster);
         server.runOnControlLoop(() -> cluster.setSlotReport(1, SlotReport.of(0, RangeSet.EMPTY)));
-        assertThat(listPortsWithSlots()).containsExactly("7000", "7002");
+        assertThat(listPortsWithSlots()).containsExactly("10000", "10002");
     }
 
     @Test
@@ -474,7 +474,7 @@ class RespServerTest {
 
         server.disconnectedPeers =
                 Set.copyOf(cluster.getMembers().stream().map(Member::address).toList());
-        assertThat(listPortsWithSlots()).containsExactly("7001", "7002", "7003", "7004", "7005");
+        assertThat(listPortsWithSlots()).containsExactly("10001", "10002", "10003", "10004", "10005");
     }
 
     private List<String> listPortsWithSlots() throws IOException {
@@ -484,13 +484,6 @@ class RespServerTest {
                 .filter(line -> !line.endsWith("connected"))
                 .map(line -> line.split("[:@]", -1)[1])
                 .toList();
-    }
-
-    @Test
-    void slotHintsOmitAnUpNodeThatRefusesAProbe() throws IOException {
-        Client client = startAndConnect(RespSettings.DEFAULT);
-        server.refusingPeers = Set.of(new NodeAddress("127.0.0.1", 7001));
-        assertThat(client.runInline("CLUSTER NODES")).contains(":7002@").doesNotContain(":7001@");
     }
 
     @Test
@@ -555,9 +548,9 @@ class RespServerTest {
         TestServer.Client client = server.connect();
 
         server.disconnectedPeers = Set.of(new NodeAddress("127.0.0.1", 7001));
-        assertThat(client.runInline("CLUSTER NODES")).contains(":7002@").doesNotContain(":7001@");
+        assertThat(client.runInline("CLUSTER NODES")).contains(":10002@").doesNotContain(":10001@");
 
         server.disconnectedPeers = Set.of();
-        assertThat(client.runInline("CLUSTER NODES")).contains(":7001@");
+        assertThat(client.runInline("CLUSTER NODES")).contains(":10001@");
     }
 }

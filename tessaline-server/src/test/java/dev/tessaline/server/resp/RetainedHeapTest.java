@@ -73,9 +73,9 @@ class RetainedHeapTest {
     @Tag("slow")
     void redirectedCommandsRetainNoValue() throws Exception {
         List<String> keys = RedirectTest.findLocalKeys(server);
-        Client clusterClient = RedirectTest.connectClusterClient(server, keys);
+        Client clusterClient = server.connectToClusterPort();
         fillPools();
-        server.server.handOverClients(false);
+        server.server.redirectClusterClients(false);
         long initialBytes = measureHeapBytes();
 
         for (String key : keys.subList(0, COMMAND_COUNT)) {
@@ -109,9 +109,9 @@ class RetainedHeapTest {
         List<String> keys = RedirectTest.findLocalKeys(server);
         List<Client> idleClients = new ArrayList<>();
         for (int count = 0; count < 100; count++) {
-            idleClients.add(RedirectTest.connectClusterClient(server, keys));
+            idleClients.add(server.connectToClusterPort());
         }
-        server.server.handOverClients(false);
+        server.server.redirectClusterClients(false);
         long initialBytes = measureHeapBytes();
 
         for (Client idleClient : idleClients) {

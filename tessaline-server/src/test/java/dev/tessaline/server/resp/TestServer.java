@@ -2,6 +2,8 @@ package dev.tessaline.server.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.messaging.LocalProcess;
+import dev.tessaline.core.messaging.MessageDispatcher;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.TestClusterView;
 import dev.tessaline.core.runtime.Clock;
@@ -10,7 +12,9 @@ import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.session.Passwords;
 import dev.tessaline.server.resp.session.RespSettings;
+import dev.tessaline.server.resp.slots.SlotHints;
 import dev.tessaline.server.transport.EventLoops;
+import dev.tessaline.server.transport.PeerNetwork;
 import dev.tessaline.server.transport.PeerReachability;
 import io.netty.handler.ssl.SslContext;
 import java.io.BufferedInputStream;
@@ -50,11 +54,14 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
 
     final RespServer server;
     final InetSocketAddress address;
+    private final InetSocketAddress clusterAddress;
     /** If set, new connections use TLS. */
     volatile SslContext sslContext;
 
     volatile Set<NodeAddress> disconnectedPeers = Set.of();
-    volatile Set<NodeAddress> refusingPeers = Set.of();
+
+    /** Whether all members have a cluster port. */
+    volatile boolean upgraded = true;
 
     TestServer(RespSettings settings) throws IOException {
         AdminHandler echoSubcommand =
@@ -71,11 +78,19 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
                 new NodeStatistics(() -> 300, () -> 1000, () -> 7, () -> 1),
                 () -> sslContext);
         address = server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        clusterAddress = server.bindClusterPort(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     }
 
     void startServing(TestClusterView cluster) {
-        runOnControlLoop(() -> server.startServing(
-                cluster, cluster, this, cluster.getMembers().getFirst().id(), List.of(service)));
+        var endpoint = new PeerNetwork.Endpoint((_, _, _) -> {}, new MessageDispatcher(new LocalProcess(1, () -> 0)));
+        var inputs = new SlotHints.Inputs(
+                cluster,
+                cluster,
+                this,
+                endpoint,
+                cluster.getMembers().getFirst().id(),
+                () -> upgraded);
+        runOnControlLoop(() -> server.startServing(inputs, List.of(service)));
     }
 
     /** Makes the server's clock move only by {@link #advanceClock}. */
@@ -115,7 +130,15 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
     }
 
     Client connect() throws IOException {
-        clients.add(new Client(new Socket(address.getAddress(), address.getPort())));
+        return connect(address);
+    }
+
+    Client connectToClusterPort() throws IOException {
+        return connect(clusterAddress);
+    }
+
+    private Client connect(InetSocketAddress port) throws IOException {
+        clients.add(new Client(new Socket(port.getAddress(), port.getPort())));
         return clients.getLast();
     }
 
@@ -132,10 +155,7 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
 
     @Override
     public void probePeers(List<NodeAddress> peers, Consumer<Set<NodeAddress>> onDone) {
-        if (peers.stream().anyMatch(refusingPeers::contains)) {
-            disconnectedPeers = refusingPeers;
-        }
-        onDone.accept(refusingPeers);
+        onDone.accept(Set.of());
     }
 
     @Override
@@ -196,7 +216,7 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
         String readReply() throws IOException {
             String line = readLine();
             char type = line.charAt(0);
-            if ("$=*%~".indexOf(type) < 0 || line.equals("$-1")) {
+            if ("$=*%~>".indexOf(type) < 0 || line.equals("$-1")) {
                 return line;
             }
             int count = Integer.parseInt(line.substring(1));

@@ -8,6 +8,8 @@ import dev.tessaline.server.resp.protocol.ProtocolException;
 import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.protocol.ReplyWriter;
 import dev.tessaline.server.resp.session.ClientSession;
+import dev.tessaline.server.resp.slots.MapSubscription;
+import dev.tessaline.server.resp.slots.Redirector;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -54,7 +56,8 @@ public final class ClientConnection {
     private final RequestReader reader;
     private final ReplyWriter writer;
     private final CommandAdmission admission;
-    private final Redirector redirector;
+    private @Nullable Redirector redirector;
+    private @Nullable MapSubscription subscription;
     private ArrayDeque<UnansweredCommand> requests = new ArrayDeque<>();
     private @Nullable UnansweredCommand blockingRequest;
     private long requestCount;
@@ -91,7 +94,6 @@ public final class ClientConnection {
         this.writer = new ReplyWriter(channel, account, loop.encoder(), chunkBytes);
         this.socket = new ClientSocket(server, this, channel, task, loop.pauses(), reader, writer);
         this.admission = new CommandAdmission(server, loop, socket, account, task::runSoon);
-        this.redirector = new Redirector(server, session, account);
     }
 
     public ClientSocket getSocket() {
@@ -148,24 +150,50 @@ public final class ClientConnection {
 
     /** Refuses the command that is being dispatched if the client should send it to another node. */
     void checkRedirect(Request request, long firstKeyToken, Redirector.Effect effect) {
+        Redirector current = findRedirector();
+        if (current == null) {
+            return;
+        }
         if (admission.hadFailure()) {
-            session.redirectPolicy.recordFailure();
+            current.recordFailure();
         }
-        String redirect = redirector.findRedirect(
-                request, firstKeyToken, effect, requests.size() - 1, reader.hasInput(), nowNanos);
-        if (redirect != null) {
-            throw new CommandException(redirect);
-        }
-        if (redirector.shouldDisconnect(firstKeyToken) && isOldest(request) && !reader.hasInput()) {
-            // The replies of this slice are still in the loop's encoder.
-            writer.flush();
-            socket.closeImmediately();
-            throw new CommandException("NOQUORUM this node cannot reach the other racks; this attempt was not applied");
+        switch (current.checkCommand(
+                request, firstKeyToken, effect, requests.size() - 1, reader.hasInput(), nowNanos)) {
+            case Redirector.Decision.Reject(String error) -> throw new CommandException(error);
+            case Redirector.Decision.Delay(long endNanos) -> admission.delayCommands(endNanos);
+            case null -> {}
         }
     }
 
     void recordWrittenReply(Request request) {
-        redirector.recordWrittenReply(request.getSequenceNumber(), nowNanos);
+        if (redirector != null) {
+            redirector.recordWrittenReply(request.getSequenceNumber(), nowNanos);
+        }
+    }
+
+    /** Queues the {@link MapSubscription}'s message if one is due. It waits for a later call while a command has not started. */
+    public void pushMapChanges() {
+        Redirector current = session.subscribesToMap && session.resp3 ? findRedirector() : null;
+        if (current == null || socket.isClosing() || refusingInput || admission.hasPendingCommand()) {
+            return;
+        }
+        if (subscription == null) {
+            subscription = new MapSubscription(current);
+        }
+        Reply message = subscription.pollMessage(server.getClock().getTimeNanos());
+        if (message != null) {
+            addEmptyRequest().complete(message);
+        }
+    }
+
+    private @Nullable Redirector findRedirector() {
+        if (!session.followsSlotMap || session.redirectsDisabled) {
+            return null;
+        }
+        if (redirector == null && server.isServing()) {
+            redirector = new Redirector(server.getBackend().slotHints(), session);
+        }
+        return redirector;
     }
 
     /** Starts the read {@code first} and all later ones again, unless that would reorder them with another command. */
@@ -273,7 +301,9 @@ public final class ClientConnection {
 
     /** Frees what earlier commands have left behind, which an idle connection would hold for good. Call it periodically. */
     public void trimMemory() {
-        redirector.expireRedirects(server.getClock().getTimeNanos(), !ranSinceTrim);
+        if (redirector != null) {
+            redirector.expireRedirects(server.getClock().getTimeNanos());
+        }
         account.returnSurplus();
         if (ranSinceTrim) {
             ranSinceTrim = false;
@@ -284,7 +314,7 @@ public final class ClientConnection {
         }
     }
 
-    /** Queues a request without arguments, which carries an error that belongs to no complete command. */
+    /** Queues a request without arguments, which carries a reply that belongs to no complete command. */
     Request addEmptyRequest() {
         return addRequest(loop.requestPool().acquire());
     }

@@ -155,6 +155,10 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
         closeAfterInput();
     }
 
+    boolean isClosing() {
+        return closing || !isOpen();
+    }
+
     /** Answers the commands that have arrived, also those that are still in the socket buffer, and then closes. */
     public void drain() {
         if (channel.config().isAutoRead() && connection.getUnansweredCount() == 0) {

@@ -57,6 +57,7 @@ public final class CommandAdmission {
     private long observedAdvanceCount;
     private long lastTimeoutNanos;
     private long lastRefusalNanos;
+    private long delayEndNanos;
 
     /** {@code onProgress} runs when an operation has finished or a wait may have ended. */
     CommandAdmission(
@@ -70,6 +71,7 @@ public final class CommandAdmission {
         this.timeoutNanos = server.getRequestTimeout().toNanos();
         this.lastTimeoutNanos = server.getClock().getTimeNanos();
         this.lastRefusalNanos = lastTimeoutNanos;
+        this.delayEndNanos = lastTimeoutNanos;
     }
 
     public DataLoop getLoop() {
@@ -120,6 +122,11 @@ public final class CommandAdmission {
     /** Keeps the write that was added last from starting while operations run, so that those can start again. */
     void holdLastWrite() {
         heldWrite = commands.peekLast();
+    }
+
+    /** Starts no command before {@code endNanos}. */
+    void delayCommands(long endNanos) {
+        delayEndNanos = endNanos;
     }
 
     boolean hasHeldWrite() {
@@ -182,6 +189,10 @@ public final class CommandAdmission {
     boolean startNextPart(long nowNanos) {
         PendingCommand command = commands.peekFirst();
         if (command == null) {
+            return false;
+        }
+        if (nowNanos - delayEndNanos < 0) {
+            schedulePoll(OLDEST_POLL_INTERVAL);
             return false;
         }
         if (command.equals(heldWrite)) {

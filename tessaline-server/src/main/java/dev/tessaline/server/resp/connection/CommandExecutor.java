@@ -3,6 +3,7 @@ package dev.tessaline.server.resp.connection;
 import dev.tessaline.core.replication.KeyRequest;
 import dev.tessaline.server.resp.connection.Command.KeyLayout;
 import dev.tessaline.server.resp.protocol.CommandException;
+import dev.tessaline.server.resp.slots.Redirector;
 
 /**
  * The entry of the one path on which every {@link KeyCommand} runs. It validates the whole command, checks for a
@@ -60,7 +61,7 @@ final class CommandExecutor {
         }
         return switch (operation.getEffect()) {
             case READ -> Redirector.Effect.READ;
-            case IDEMPOTENT_WRITE -> Redirector.Effect.REPORT;
+            case IDEMPOTENT_WRITE -> Redirector.Effect.EVENT_TIME_WRITE;
             case WRITE -> Redirector.Effect.WRITE;
         };
     }

@@ -59,8 +59,12 @@ public record DataLoop(
                 new LinkedHashSet<>());
     }
 
-    boolean mayHaveClusterClients() {
-        return connections.stream()
-                .anyMatch(connection -> connection.getSession().redirectPolicy.mayFollowSlotMap());
+    /** Sends the subscribed connections the changes of the slot map that are due. */
+    public void pushMapChanges() {
+        connections.forEach(ClientConnection::pushMapChanges);
+    }
+
+    boolean hasClusterClients() {
+        return connections.stream().anyMatch(connection -> connection.getSession().followsSlotMap);
     }
 }

@@ -13,6 +13,7 @@ import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.protocol.ReplyEncoder;
 import dev.tessaline.server.resp.protocol.ReplyWriter;
 import dev.tessaline.server.resp.session.ClientSession;
+import dev.tessaline.server.resp.slots.Redirector;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
@@ -83,6 +84,7 @@ public final class Request implements UnansweredCommand, Redirector.DataCommand 
         return connection;
     }
 
+    @Override
     public long getArrivalNanos() {
         return arrivalNanos;
     }
@@ -96,7 +98,6 @@ public final class Request implements UnansweredCommand, Redirector.DataCommand 
     }
 
     /** Returns all arguments; the first is the command name. */
-    @Override
     public List<byte[]> getArguments() {
         return arguments.asList();
     }

@@ -47,7 +47,6 @@ public final class ServerState {
     private final ClientMetrics metrics;
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final AtomicLong lastSessionId = new AtomicLong();
-    private final ClientHandover handover = new ClientHandover();
     private volatile @Nullable Backend backend;
     private volatile long refusalReportEndNanos;
 
@@ -90,24 +89,22 @@ public final class ServerState {
         return current;
     }
 
-    ClientHandover getHandover() {
-        return handover;
-    }
-
-    /** Blocks while cluster clients move to other nodes, and with {@code awaitIdleClients} while any may still be connected. */
-    public void handOverClients(boolean awaitIdleClients) throws InterruptedException {
+    /** Blocks while cluster clients move to other nodes, and with {@code awaitIdleClients} while any is connected. */
+    public void redirectClusterClients(boolean awaitIdleClients) throws InterruptedException {
         Backend current = backend;
         if (current != null) {
-            handover.run(
-                    () -> CompletableFuture.runAsync(current.slotHints()::excludeLocalNode, getControlLoop())
-                            .join(),
-                    () -> awaitIdleClients && mayHaveClusterClients());
+            current.slotHints()
+                    .getDrain()
+                    .run(
+                            () -> CompletableFuture.runAsync(current.slotHints()::excludeLocalNode, getControlLoop())
+                                    .join(),
+                            () -> awaitIdleClients && hasClusterClients());
         }
     }
 
-    private boolean mayHaveClusterClients() {
+    private boolean hasClusterClients() {
         return dataLoops.stream()
-                .anyMatch(loop -> CompletableFuture.supplyAsync(loop::mayHaveClusterClients, loop.eventLoop())
+                .anyMatch(loop -> CompletableFuture.supplyAsync(loop::hasClusterClients, loop.eventLoop())
                         .join());
     }
 

@@ -36,11 +36,13 @@ public sealed interface Reply {
 
     record Aggregate(AggregateType type, List<Reply> elements) implements Reply {}
 
-    /** RESP2 serializes all three types as arrays. The elements of a map alternate between keys and values. */
+    /** RESP2 serializes all types as arrays. The elements of a map alternate between keys and values. */
     enum AggregateType {
         ARRAY,
         SET,
-        MAP
+        MAP,
+        /** A message that answers no command. */
+        PUSH
     }
 
     static Reply ofStatus(String status) {

@@ -101,6 +101,7 @@ public final class ReplyEncoder {
         switch (resp3 ? aggregate.type() : Reply.AggregateType.ARRAY) {
             case ARRAY -> writeHeader('*', elementCount);
             case SET -> writeHeader('~', elementCount);
+            case PUSH -> writeHeader('>', elementCount);
             case MAP -> writeHeader('%', elementCount / 2);
         }
     }

@@ -1,7 +1,6 @@
 package dev.tessaline.server.resp.session;
 
 import dev.tessaline.server.resp.limits.ValueSizeEstimator;
-import dev.tessaline.server.resp.slots.RedirectPolicy;
 import io.netty.channel.Channel;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
@@ -22,14 +21,20 @@ public final class ClientSession {
     public final long id;
     public final String remoteAddress;
     public final String localAddress;
-    public final RedirectPolicy redirectPolicy = new RedirectPolicy();
-
-    /** Whether the library sends {@code DBSIZE} to every node and adds up the replies. */
-    public boolean libraryAddsKeyCounts;
-
     public final ValueSizeEstimator valueSizes = new ValueSizeEstimator();
     private final long startNanos;
     public Access access;
+    public ClientLibrary library = ClientLibrary.OTHER;
+
+    /** Whether it is a connection to the cluster port, whose address a client takes from the slot map. */
+    public boolean followsSlotMap;
+
+    /** Set by {@code CLIENT NO-REDIRECT}. */
+    public boolean redirectsDisabled;
+
+    /** Set by {@code CLIENT MAINT_NOTIFICATIONS}. */
+    public boolean subscribesToMap;
+
     public String user = Authenticator.DEFAULT_USER;
     public long lastCommandNanos;
     public boolean resp3;

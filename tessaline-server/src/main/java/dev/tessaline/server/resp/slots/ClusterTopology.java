@@ -6,9 +6,12 @@ import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.protocol.ReplyEncoder;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -19,15 +22,28 @@ public final class ClusterTopology {
     /** Redis node ids have 40 hexadecimal digits, and ours have 16. */
     private static final String NODE_ID_PADDING = "0".repeat(24);
 
+    private static final String REPLICA_ID_PADDING = "1".repeat(24);
+
     private final SlotMap slotMap;
     private final List<Member> availableMembers;
     private final Member local;
+    private final boolean advertisesClusterPort;
     private final Map<String, Reply> encodedReplies = new HashMap<>();
 
-    ClusterTopology(SlotMap slotMap, List<Member> availableMembers, Member local) {
+    ClusterTopology(SlotMap slotMap, List<Member> availableMembers, Member local, boolean advertisesClusterPort) {
+        this.advertisesClusterPort = advertisesClusterPort;
         this.slotMap = slotMap;
         this.availableMembers = availableMembers;
         this.local = local;
+    }
+
+    /** Until all members have a cluster port, the maps of all releases name the plain one. */
+    static int getClientPort(NodeAddress address, boolean advertisesClusterPort) {
+        return advertisesClusterPort ? address.getClusterPort() : address.port();
+    }
+
+    boolean advertisesClusterPort() {
+        return advertisesClusterPort;
     }
 
     public Reply getLocalId() {
@@ -35,19 +51,21 @@ public final class ClusterTopology {
     }
 
     public Reply getSlots() {
-        return encodeOnce(
-                "slots",
-                () -> Reply.ofArray(slotMap.getRuns().stream()
-                        .map(ClusterTopology::describeRun)
-                        .toList()));
+        return encodeOnce("slots", () -> {
+            Set<NodeId> describedNodes = new HashSet<>();
+            List<Reply> runs = new ArrayList<>();
+            slotMap.getRuns()
+                    .forEach(run -> runs.add(
+                            describeRun(run, describedNodes.add(run.node().id()))));
+            return Reply.ofArray(runs);
+        });
     }
 
     public Reply getShards() {
         return encodeOnce(
                 "shards",
-                () -> Reply.ofArray(groupRuns().values().stream()
-                        .map(ClusterTopology::describeShard)
-                        .toList()));
+                () -> Reply.ofArray(
+                        groupRuns().values().stream().map(this::describeShard).toList()));
     }
 
     /**
@@ -75,7 +93,7 @@ public final class ClusterTopology {
                 "cluster_slots_pfail:0",
                 "cluster_slots_fail:0",
                 "cluster_known_nodes:" + availableMembers.size(),
-                "cluster_size:" + slotMap.getNodeCount(),
+                "cluster_size:" + groupRuns().size(),
                 "cluster_current_epoch:0",
                 "cluster_my_epoch:0",
                 ""));
@@ -90,22 +108,29 @@ public final class ClusterTopology {
                 .collect(Collectors.groupingBy(run -> run.node().id(), TreeMap::new, Collectors.toList()));
     }
 
-    private static Reply describeRun(SlotMap.Run run) {
-        NodeAddress address = run.node().address();
-        return Reply.ofArray(
+    /**
+     * A node's first run lists its plain port as a replica. phpredis 5 crashes if {@code MOVED} names a new node for a slot
+     * whose master has no replica.
+     */
+    private Reply describeRun(SlotMap.Run run, boolean firstOfNode) {
+        Member node = run.node();
+        Reply host = Reply.ofText(node.address().host());
+        List<Reply> fields = new ArrayList<>(List.of(
                 Reply.ofInteger(run.firstSlot()),
                 Reply.ofInteger(run.lastSlot()),
-                Reply.ofArray(
-                        Reply.ofText(address.host()),
-                        Reply.ofInteger(address.port()),
-                        Reply.ofText(formatId(run.node()))));
+                Reply.ofArray(host, Reply.ofInteger(getClientPort(node)), Reply.ofText(formatId(node)))));
+        if (firstOfNode && advertisesClusterPort) {
+            fields.add(Reply.ofArray(
+                    host, Reply.ofInteger(node.address().port()), Reply.ofText(node.id() + REPLICA_ID_PADDING)));
+        }
+        return Reply.ofArray(fields);
     }
 
-    private static Reply describeShard(List<SlotMap.Run> runs) {
+    private Reply describeShard(List<SlotMap.Run> runs) {
         Member member = runs.getFirst().node();
         Reply node = Reply.ofMap(List.of(
                 Map.entry("id", Reply.ofText(formatId(member))),
-                Map.entry("port", Reply.ofInteger(member.address().port())),
+                Map.entry("port", Reply.ofInteger(getClientPort(member))),
                 Map.entry("ip", Reply.ofText(member.address().host())),
                 Map.entry("endpoint", Reply.ofText(member.address().host())),
                 Map.entry("role", Reply.ofText("master")),
@@ -125,8 +150,17 @@ public final class ClusterTopology {
                 .collect(Collectors.joining());
         return "%s %s:%d@%d %s - 0 0 0 connected%s"
                         .formatted(
-                                formatId(member), address.host(), address.port(), address.getPeerPort(), flags, slots)
+                                formatId(member),
+                                address.host(),
+                                getClientPort(member),
+                                address.getPeerPort(),
+                                flags,
+                                slots)
                 + "\n";
+    }
+
+    private int getClientPort(Member member) {
+        return getClientPort(member.address(), advertisesClusterPort);
     }
 
     private static String formatId(Member member) {

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * other slots, and two nodes that disagree about a third do not redirect a client to each other.
  */
 final class SlotAssigner {
-    /** A client whose map named only one node could never be recognized as a cluster client again. */
+    /** A client whose map named only one node would know no other node to reload it from. */
     private static final int MAX_SLOTS_PER_NODE = KeyTokens.SLOT_COUNT * 2 / 3;
 
     private static final double MIN_RELATIVE_COVERAGE = 0.75;
@@ -59,18 +58,9 @@ final class SlotAssigner {
                 assigner.poolsByHolders.values(), assigner.poolBySlot, FIRST_ORDER, Assignee::getWeight);
         assigner.relieveUnfitNodes();
         assigner.limitLargestNode();
-        return new SlotMap(
-                Arrays.stream(assigner.nodeBySlot)
-                        .map(node -> node.candidate.member())
-                        .toList(),
-                assigner.listHoldersBySlot());
-    }
-
-    private List<List<NodeId>> listHoldersBySlot() {
-        Map<SlotPool, List<NodeId>> holdersByPool = new HashMap<>();
-        poolsByHolders.forEach((holders, pool) -> holdersByPool.put(
-                pool, holders.stream().map(node -> node.candidate.member().id()).toList()));
-        return Arrays.stream(poolBySlot).map(holdersByPool::get).toList();
+        return new SlotMap(Arrays.stream(assigner.nodeBySlot)
+                .map(node -> node.candidate.member())
+                .toList());
     }
 
     private void findHolders(TokenMap tokenMap) {
@@ -207,7 +197,7 @@ final class SlotAssigner {
     }
 
     /**
-     * CRC16 is linear, so under a regular order, numbered keys would fall on one node as if their client followed the map. Slot 0
+     * CRC16 is linear, so under a regular order, long runs of numbered keys would fall on one node. Slot 0
      * stays first, and so in the first rack: redis-py 4.3 does not survive the death of that slot's node.
      */
     private static int[] shuffleChunks(long seed) {

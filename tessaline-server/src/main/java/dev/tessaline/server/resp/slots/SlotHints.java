@@ -6,15 +6,18 @@ import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.SlotReport;
 import dev.tessaline.core.ring.SlotReports;
+import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.EventLoop;
+import dev.tessaline.server.resp.slots.SlotView.LocalState;
+import dev.tessaline.server.transport.PeerNetwork;
 import dev.tessaline.server.transport.PeerReachability;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,158 +26,167 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SlotHints {
     private static final Duration UPDATE_INTERVAL = Duration.ofMillis(250);
-    /** By then, a redirected client gets the new map from whichever node it asks. */
-    private static final Duration SETTLING_TIME = Duration.ofMillis(1250);
-    /** A node that reduces its own share tells its peers directly, and its clients should not wait. */
-    private static final Duration SHEDDING_SETTLING_TIME = Duration.ofMillis(500);
+    private static final int RECENT_CHANGE_COUNT = 64;
 
-    private static final Duration SETTLING_TIME_PER_MEMBER = Duration.ofMillis(2);
-
-    private final EventLoop controlLoop;
-    private final ClusterView cluster;
-    private final CandidateTracker tracker;
-    private final NodeId localId;
-    private final BooleanSupplier hasClients;
-    private boolean updateScheduled;
-    private List<SlotCandidate> candidates;
-    private ClusterTopology topology;
-    private volatile HintHistory history;
-    /** The history up to the newest map that has settled, or null if no client may be redirected. */
-    private volatile @Nullable HintHistory settledHistory;
-
-    private volatile Set<NodeAddress> availableAddresses;
-    private volatile int localShare = SlotReport.FULL_SHARE;
-    private volatile boolean updating;
-    private volatile boolean updateRequested;
-
-    public SlotHints(
-            EventLoop controlLoop,
+    /** The parts of a member that the slot map is computed from. */
+    public record Inputs(
             ClusterView cluster,
             SlotReports reports,
             PeerReachability reachability,
+            PeerNetwork.Endpoint controlEndpoint,
             NodeId localId,
-            BooleanSupplier hasClients) {
+            BooleanSupplier allHaveClusterPort) {}
+
+    private final EventLoop controlLoop;
+    private final Clock clock;
+    private final Inputs inputs;
+    private final CrashDetector crashes;
+    private final CandidateTracker tracker;
+    private final BooleanSupplier hasClients;
+    private final Runnable settlementListener;
+    private final NodeAddress localAddress;
+    private final ConnectionDrain drain = new ConnectionDrain();
+    /** The last values of the local slots, the present one last. */
+    private final Deque<BitSet> localSlotHistory = new ArrayDeque<>();
+
+    private List<SlotCandidate> candidates = List.of();
+    private SlotMap map;
+    private BitSet recentSlots = new BitSet();
+    private long localChangeNanos;
+    private int localShare = SlotReport.FULL_SHARE;
+    private boolean shedding;
+    private boolean settlementAnnounced;
+    private boolean updateScheduled;
+    private @Nullable ClusterTopology topology;
+    private volatile @Nullable SlotView view;
+    private volatile boolean updateRequested;
+
+    /** {@code settlementListener} runs once the other nodes have had time to learn of a change of the local slots. */
+    public SlotHints(
+            EventLoop controlLoop,
+            Clock clock,
+            Inputs inputs,
+            BooleanSupplier hasClients,
+            Runnable settlementListener) {
         this.controlLoop = controlLoop;
-        this.cluster = cluster;
-        this.tracker = new CandidateTracker(controlLoop, cluster, reports, reachability, localId);
-        this.localId = localId;
+        this.clock = clock;
+        this.inputs = inputs;
+        this.crashes = new CrashDetector(controlLoop, inputs);
+        this.tracker = new CandidateTracker(inputs, crashes);
         this.hasClients = hasClients;
-        this.candidates = tracker.refreshCandidates();
-        this.history = new HintHistory(SlotAssigner.assignSlots(cluster.getTokenMap(), candidates), localId);
-        this.availableAddresses = collectAvailableAddresses();
-        this.topology = createTopology();
+        this.settlementListener = settlementListener;
+        this.localAddress = tracker.getLocalMember().address();
+        this.map = assignSlots(tracker.refreshCandidates());
     }
 
     /** Returns null while the map is brought up to date after a time without clients. Any thread may call this method. */
-    public @Nullable HintHistory findHistory() {
-        if (updating) {
-            return history;
-        }
-        if (!updateRequested) {
+    @Nullable
+    SlotView findView() {
+        SlotView current = view;
+        if (current == null && !updateRequested) {
             updateRequested = true;
             controlLoop.execute(this::startUpdates);
         }
-        return null;
+        return current;
     }
 
-    /**
-     * Returns whether a client may be redirected to {@code target} for {@code slot}. Any thread may call this method.
-     *
-     * <p>Both the newest and the settled map must name it. It has computed the settled map too, and can redirect the client again
-     * only by a later one, so redirects form no cycle. A peer that may have failed is excluded: if it is cut off, it sends its clients here.
-     */
-    public boolean isSettledTarget(int slot, NodeAddress target) {
-        HintHistory settled = settledHistory;
-        HintHistory newest = history;
-        return settled != null
-                && !newest.wasLocalSince(slot, settled.getVersion())
-                && settled.getAddress(slot).equals(target)
-                && newest.getAddress(slot).equals(target)
-                && (isUnfit() || !tracker.mayHaveFailed(target));
+    /** Any thread may call this method. */
+    NodeAddress getLocalAddress() {
+        return localAddress;
     }
 
-    /** Returns whether the newest map omits {@code peer} as failed or departed. Any thread may call this method. */
-    public boolean isGone(NodeAddress peer) {
-        return !availableAddresses.contains(peer) || (!isUnfit() && tracker.isDisconnected(peer));
-    }
-
-    /** Returns whether this node reports that it should get no requests. Any thread may call this method. */
-    public boolean isUnfit() {
-        return localShare == 0;
+    /** Any thread may call this method. */
+    public ConnectionDrain getDrain() {
+        return drain;
     }
 
     /** Removes this node from its map, and redirects at once. Call it once the peers know that this node is stopping. */
     public void excludeLocalNode() {
         tracker.excludeLocalNode();
         startUpdates();
-        settledHistory = history;
     }
 
-    /** Passes the present topology to {@code action}, after a probe of its nodes unless one has just ended. */
-    public void loadTopology(Consumer<ClusterTopology> action) {
-        tracker.probePeers(() -> {
-            startUpdates();
-            action.accept(topology);
-        });
+    public ClusterTopology getTopology() {
+        boolean advertisesClusterPort = startUpdates().advertisesClusterPort();
+        if (topology == null || topology.advertisesClusterPort() != advertisesClusterPort) {
+            List<Member> availableMembers = candidates.stream()
+                    .filter(SlotCandidate::available)
+                    .map(SlotCandidate::member)
+                    .toList();
+            topology = new ClusterTopology(map, availableMembers, tracker.getLocalMember(), advertisesClusterPort);
+        }
+        return topology;
     }
 
-    private void startUpdates() {
-        updateMap();
-        updating = true;
+    private SlotView startUpdates() {
+        SlotView current = createView();
+        view = current;
         updateRequested = false;
+        if (!settlementAnnounced && current.isSettled(clock.getTimeNanos())) {
+            settlementAnnounced = true;
+            settlementListener.run();
+        }
         if (!updateScheduled) {
             updateScheduled = true;
             controlLoop.schedule(UPDATE_INTERVAL, this::continueUpdates);
         }
+        return current;
     }
 
     private void continueUpdates() {
         updateScheduled = false;
         if (hasClients.getAsBoolean()) {
-            tracker.confirmFailures(this::startUpdates);
+            crashes.probeDisconnectedPeers(this::startUpdates);
         } else {
-            updating = false;
+            view = null;
         }
     }
 
-    private void updateMap() {
+    private SlotView createView() {
         List<SlotCandidate> current = tracker.refreshCandidates();
-        boolean changed = !current.equals(candidates);
-        if (changed) {
-            candidates = current;
-            availableAddresses = collectAvailableAddresses();
-            history = history.withMap(SlotAssigner.assignSlots(cluster.getTokenMap(), candidates));
-            topology = createTopology();
+        if (!current.equals(candidates)) {
+            map = assignSlots(current);
         }
         int share = tracker.getLocalShare();
-        Duration settlingTime = share < localShare ? SHEDDING_SETTLING_TIME : SETTLING_TIME;
+        shedding = share == localShare ? shedding : share < localShare;
         localShare = share;
-        // Until this node reports, some peers may run a release with other maps, and would send a client back.
-        if ((changed || settledHistory == null) && cluster.findSlotReport(localId) != null) {
-            HintHistory newest = history;
-            controlLoop.schedule(
-                    settlingTime.plus(SETTLING_TIME_PER_MEMBER.multipliedBy(candidates.size())),
-                    () -> settleMap(newest));
+        return new SlotView(
+                map,
+                localSlotHistory.getLast(),
+                recentSlots,
+                localChangeNanos,
+                getLocalState(),
+                candidates.stream()
+                        .filter(SlotCandidate::available)
+                        .map(candidate -> candidate.member().id())
+                        .collect(Collectors.toSet()),
+                tracker.findSuspectedPeers(),
+                candidates.stream().allMatch(tracker::isGossiped),
+                inputs.allHaveClusterPort().getAsBoolean());
+    }
+
+    private LocalState getLocalState() {
+        if (tracker.isStopping()) {
+            return LocalState.STOPPING;
         }
+        return localShare == 0 ? LocalState.DEGRADED : shedding ? LocalState.SHEDDING : LocalState.NORMAL;
     }
 
-    private void settleMap(HintHistory candidate) {
-        HintHistory settled = settledHistory;
-        if (settled == null || candidate.getVersion() > settled.getVersion()) {
-            settledHistory = candidate;
+    private SlotMap assignSlots(List<SlotCandidate> newCandidates) {
+        candidates = newCandidates;
+        topology = null;
+        SlotMap newMap = SlotAssigner.assignSlots(inputs.cluster().getTokenMap(), candidates);
+        BitSet localSlots = newMap.findSlots(inputs.localId());
+        if (!localSlots.equals(localSlotHistory.peekLast())) {
+            if (localSlotHistory.size() == RECENT_CHANGE_COUNT) {
+                localSlotHistory.removeFirst();
+            }
+            localSlotHistory.add(localSlots);
+            recentSlots = new BitSet();
+            localSlotHistory.forEach(recentSlots::or);
+            localChangeNanos = clock.getTimeNanos();
+            settlementAnnounced = false;
         }
-    }
-
-    private ClusterTopology createTopology() {
-        return new ClusterTopology(
-                history.getSlotMap(), streamAvailableMembers().toList(), tracker.getLocalMember());
-    }
-
-    private Set<NodeAddress> collectAvailableAddresses() {
-        return streamAvailableMembers().map(Member::address).collect(Collectors.toUnmodifiableSet());
-    }
-
-    private Stream<Member> streamAvailableMembers() {
-        return candidates.stream().filter(SlotCandidate::available).map(SlotCandidate::member);
+        return newMap;
     }
 }

@@ -107,8 +107,8 @@ class SlotMapTest {
         assertThat(listSlots(slotMap, members.getLast())).isEmpty();
         assertThat(computeReplicaShare(slotMap, cluster.getTokenMap())).isGreaterThan(0.99);
         assertThat(members)
-                .allMatch(member ->
-                        slotMap.getSlotCount(member.id()) < 1.03 * KeyTokens.SLOT_COUNT / (nodeCount - 1) + 3);
+                .allMatch(member -> slotMap.findSlots(member.id()).cardinality()
+                        < 1.03 * KeyTokens.SLOT_COUNT / (nodeCount - 1) + 3);
     }
 
     @Test
@@ -134,10 +134,11 @@ class SlotMapTest {
         SlotMap slotMap = computeSlotMap(cluster.getMembers(), reports);
 
         assertThat(joiners.stream()
-                        .mapToInt(joiner -> slotMap.getSlotCount(joiner.id()))
+                        .mapToInt(joiner -> slotMap.findSlots(joiner.id()).cardinality())
                         .sum())
                 .isCloseTo(expectedSlotCount, withinPercentage(1));
-        assertThat(joiners.subList(holderCount, 3)).allMatch(joiner -> slotMap.getSlotCount(joiner.id()) == 0);
+        assertThat(joiners.subList(holderCount, 3))
+                .allMatch(joiner -> slotMap.findSlots(joiner.id()).cardinality() == 0);
     }
 
     @Test
@@ -190,7 +191,8 @@ class SlotMapTest {
 
         assertThat(computeReplicaShare(slotMap, TokenMap.of(members))).isGreaterThan(minReplicaShare);
         assertThat(members)
-                .allMatch(member -> slotMap.getSlotCount(member.id()) < 1.03 * KeyTokens.SLOT_COUNT / nodeCount + 3);
+                .allMatch(member ->
+                        slotMap.findSlots(member.id()).cardinality() < 1.03 * KeyTokens.SLOT_COUNT / nodeCount + 3);
     }
 
     @Test

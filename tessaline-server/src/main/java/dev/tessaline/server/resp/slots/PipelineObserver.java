@@ -1,7 +1,7 @@
-package dev.tessaline.server.resp.connection;
+package dev.tessaline.server.resp.slots;
 
 import dev.tessaline.core.ring.KeyTokens;
-import dev.tessaline.server.resp.connection.Redirector.Effect;
+import dev.tessaline.server.resp.slots.Redirector.Effect;
 import java.time.Duration;
 
 /**
@@ -31,7 +31,7 @@ final class PipelineObserver {
     private boolean hadMultiSlotCommand;
     private long multiSlotEndNanos;
 
-    /** Takes the arguments of {@link Redirector#findRedirect}. */
+    /** Takes the arguments of {@link Redirector#checkCommand}. */
     void observeCommand(long token, Effect effect, int earlierCount, boolean hasLaterInput, long nowNanos) {
         commandCount++;
         int slot = KeyTokens.getSlot(token);

@@ -1,4 +1,4 @@
-package dev.tessaline.server.resp.connection;
+package dev.tessaline.server.resp.slots;
 
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -8,7 +8,7 @@ import java.util.function.BooleanSupplier;
  * The phase of a stop in which cluster clients are redirected while this node still serves. A client that reloads its slot
  * map now never meets a closed port, from which some libraries recover slowly or not at all. Thread-safe.
  */
-final class ClientHandover {
+public final class ConnectionDrain {
     /** A peer that had not heard of the stop would give a redirected client a map that leads back here. */
     private static final Duration GOSSIP_DELAY = Duration.ofMillis(500);
 
@@ -28,7 +28,7 @@ final class ClientHandover {
      * Runs {@code startRedirects}, and blocks until cluster clients have sent nothing for an interval, and then while {@code
      * needsExtension} holds. Each of the two waits has a timeout.
      */
-    void run(Runnable startRedirects, BooleanSupplier needsExtension) throws InterruptedException {
+    public void run(Runnable startRedirects, BooleanSupplier needsExtension) throws InterruptedException {
         Thread.sleep(GOSSIP_DELAY);
         running = true;
         startRedirects.run();
@@ -42,12 +42,8 @@ final class ClientHandover {
         }
     }
 
-    boolean isRunning() {
-        return running;
-    }
-
     /**
-     * Raises the timeout of a running handover, for a client that should leave by its periodic reload instead of a
+     * Raises the timeout of a running drain, for a client that should leave by its periodic reload instead of a
      * redirect. Returns whether that reload is still to come.
      */
     boolean extendForReload() {

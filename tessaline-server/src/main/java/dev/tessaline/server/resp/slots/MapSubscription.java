@@ -1,0 +1,77 @@
+package dev.tessaline.server.resp.slots;
+
+import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.server.resp.protocol.Reply;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a client that has sent {@code CLIENT MAINT_NOTIFICATIONS ON} of the slots that leave this node, with the push
+ * message {@code SMIGRATED}. It reaches an idle client too, and replaces no reply. Confined to the connection's loop.
+ */
+public final class MapSubscription {
+    private static final Reply MESSAGE_TYPE = Reply.ofText("SMIGRATED");
+
+    /** JavaScript represents integers up to this one exactly. */
+    private static final long MAX_MESSAGE_ID = (1L << 53) - 1;
+
+    private final SlotHints hints;
+    private final Redirector redirector;
+
+    /** The slots that the client sends to this node, as far as the node knows. Null before its first map. */
+    private @Nullable BitSet knownSlots;
+
+    public MapSubscription(Redirector redirector) {
+        this.hints = redirector.getHints();
+        this.redirector = redirector;
+    }
+
+    /** Returns the message that is due, or null. The caller must send it. */
+    public @Nullable Reply pollMessage(long nowNanos) {
+        SlotView view = hints.findView();
+        BitSet previousSlots = knownSlots;
+        if (view == null
+                || (previousSlots != null && (!view.isSettled(nowNanos) || redirector.mustKeepMap(view, nowNanos)))) {
+            return null;
+        }
+        knownSlots = view.localSlots();
+        if (previousSlots == null || previousSlots.equals(knownSlots)) {
+            return null;
+        }
+        Map<NodeAddress, StringJoiner> rangesByTarget = new LinkedHashMap<>();
+        for (SlotMap.Run run : view.map().getRuns()) {
+            BitSet slots = previousSlots.get(run.firstSlot(), run.lastSlot() + 1);
+            if (view.hasTarget(run.firstSlot()) && !slots.isEmpty()) {
+                addRanges(
+                        rangesByTarget.computeIfAbsent(run.node().address(), _ -> new StringJoiner(",")),
+                        slots,
+                        run.firstSlot());
+            }
+        }
+        // node-redis cannot parse the endpoint of an IPv6 address.
+        rangesByTarget.keySet().removeIf(target -> target.host().contains(":"));
+        return rangesByTarget.isEmpty() ? null : createMessage(view, rangesByTarget);
+    }
+
+    private static void addRanges(StringJoiner ranges, BitSet slots, int offset) {
+        for (int first = slots.nextSetBit(0); first >= 0; first = slots.nextSetBit(slots.nextClearBit(first))) {
+            ranges.add((offset + first) + "-" + (offset + slots.nextClearBit(first) - 1));
+        }
+    }
+
+    /** A library handles each id once, so the id is equal on all its connections to this node, and differs between nodes. */
+    private Reply createMessage(SlotView view, Map<NodeAddress, StringJoiner> rangesByTarget) {
+        String source = view.formatEndpoint(hints.getLocalAddress());
+        List<Reply> moves = new ArrayList<>();
+        rangesByTarget.forEach((target, ranges) -> moves.add(Reply.ofArray(
+                Reply.ofText(source), Reply.ofText(view.formatEndpoint(target)), Reply.ofText(ranges.toString()))));
+        long id = (((long) source.hashCode() << 21) ^ view.localChangeNanos()) & MAX_MESSAGE_ID;
+        return new Reply.Aggregate(
+                Reply.AggregateType.PUSH, List.of(MESSAGE_TYPE, Reply.ofInteger(id), Reply.ofArray(moves)));
+    }
+}
