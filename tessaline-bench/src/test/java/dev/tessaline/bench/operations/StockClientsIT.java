@@ -51,6 +51,11 @@ class StockClientsIT {
             connectClients(address, DEFAULT_MODES);
             sessions.forEach(session -> session.getClient().checkCommands(session + ":commands"));
             checkReportsAreRouted(cluster);
+            sessions.add(new ClientSession(
+                    "phpredis",
+                    Mode.CLUSTER,
+                    new ScriptClient(
+                            List.of("php", "php_client.php"), address, Mode.CLUSTER, directory.resolve("php.log"))));
             checkReportsArePrefixed(address);
             checkRedisTools(address, "initial");
 
@@ -110,7 +115,40 @@ class StockClientsIT {
         }
     }
 
+    /** The client is idle during the stop, and only push messages can tell it of either change. */
+    @Test
+    void subscribedClientFollowsAJoinAndAStopWithoutARedirect() throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(ClusterSettings.createSmall(directory), 3)) {
+            Path logFile = directory.resolve("node-redis.log");
+            List<String> script = List.of("node", "node-clients.js", "node-redis");
+            var client = new ScriptClient(script, cluster.getNode(0).getAddress(), Mode.CLUSTER, logFile);
+            sessions.add(new ClientSession("node-redis", Mode.CLUSTER, client));
+            assertThat(sessions.getFirst().runRound()).isEmpty();
+
+            NodeProcess joiner = cluster.addNode("r1");
+            joiner.start();
+            cluster.waitUntilSettled(TIMEOUT);
+            waitUntilClusterClientsUse(joiner);
+            for (NodeProcess node : cluster.getNodes()) {
+                assertThat(NodeHttp.fetchSeries(node.getAddress(), "client_errors_total{code=\"MOVED\"}"))
+                        .isZero();
+            }
+
+            assertThat(cluster.getNode(1).terminate()).isZero();
+            assertThat(sessions.getFirst().runRound()).isEmpty();
+            sessions.getFirst().checkAcknowledgedKeys();
+            assertThat(logFile).as("the connection errors").isEmptyFile();
+        }
+    }
+
     private void connectClients(NodeAddress address, List<Mode> modes) throws IOException {
+        sessions.addAll(createSessions(address, modes, directory));
+    }
+
+    /** Connects each library but phpredis in each of {@code modes}. */
+    static List<ClientSession> createSessions(NodeAddress address, List<Mode> modes, Path directory)
+            throws IOException {
+        List<ClientSession> sessions = new ArrayList<>();
         Map<String, List<String>> scripts = Map.of(
                 "redis-py", List.of(PYTHON, "python_client.py"),
                 "ioredis", List.of("node", "node-clients.js", "ioredis"),
@@ -124,6 +162,7 @@ class StockClientsIT {
                         script.getKey(), mode, new ScriptClient(script.getValue(), address, mode, logFile)));
             }
         }
+        return sessions;
     }
 
     /** A library that does not know which argument is the key sends a command to random nodes. */

@@ -10,9 +10,11 @@ import dev.tessaline.bench.cluster.Commands;
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeProcess;
 import dev.tessaline.bench.cluster.Polling;
+import dev.tessaline.core.ring.NodeAddress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -155,6 +157,48 @@ class UpgradeIT {
 
             clients.stopAndVerify();
             assertThat(clients.getRefusalCount()).isPositive();
+        }
+    }
+
+    /** The last restart changes every address in the slot map, which the periodic reloads then adopt. */
+    @Test
+    void clusterClientsMoveToTheClusterPortWithoutAnError() throws Exception {
+        try (LocalCluster cluster =
+                LocalCluster.start(ClusterSettings.createSmall(directory).withLauncher(release6Launcher), 3)) {
+            List<NodeProcess> nodes = cluster.getNodes();
+            restartNode(cluster, nodes.get(0), Commands.getLauncher());
+            restartNode(cluster, nodes.get(1), Commands.getLauncher());
+            NodeAddress seed = nodes.get(0).getAddress();
+            List<ClientSession> sessions =
+                    StockClientsIT.createSessions(seed, List.of(StockClient.Mode.TUNED_CLUSTER), directory);
+            try (Jedis observer = new Jedis(seed.host(), seed.port())) {
+                assertThat(observer.clusterNodes()).contains(seed + "@");
+                ClientSession.collectErrorsDuring(sessions, () -> {
+                    nodes.get(2).terminate();
+                    cluster.waitUntilDown(nodes.get(0), nodes.get(2), TIMEOUT);
+                });
+                for (ClientSession session : sessions) {
+                    Polling.waitUntilPasses(TIMEOUT, session::runRound);
+                }
+
+                assertThat(ClientSession.collectErrorsDuring(sessions, () -> {
+                            nodes.get(2).setLauncher(Commands.getLauncher());
+                            nodes.get(2).start();
+                            cluster.waitUntilSettled(TIMEOUT);
+                            Polling.waitUntil(
+                                    "the level rises",
+                                    TIMEOUT,
+                                    () -> Files.readString(nodes.get(0).getLogFile())
+                                            .contains(RAISE_MESSAGE));
+                            Thread.sleep(Duration.ofSeconds(12));
+                        }))
+                        .isEmpty();
+
+                assertThat(observer.clusterNodes()).contains(":" + seed.getClusterPort() + "@");
+                sessions.forEach(ClientSession::checkAcknowledgedKeys);
+            } finally {
+                sessions.forEach(session -> session.getClient().close());
+            }
         }
     }
 
