@@ -115,6 +115,11 @@ final class PrepareRound extends Round {
         operation.handleTimeout();
     }
 
+    @Override
+    protected void handleOutage() {
+        operation.handleQueryRefusal(new RequestException(RequestException.Kind.NOQUORUM));
+    }
+
     private RecordBuffer createExpectedRecord() {
         var record = new RecordBuffer();
         record.setRecord(queried);

@@ -165,6 +165,11 @@ final class QueryRound extends Round {
     }
 
     @Override
+    protected void handleOutage() {
+        operation.handleQueryRefusal(new RequestException(RequestException.Kind.NOQUORUM));
+    }
+
+    @Override
     public void releaseRecords() {
         super.releaseRecords();
         knownValue = null;

@@ -160,4 +160,9 @@ final class StoreRound extends Round {
     protected void handleTimeout() {
         operation.handleTimeout();
     }
+
+    @Override
+    protected void handleOutage() {
+        operation.handleQueryRefusal(new RequestException(RequestException.Kind.NOQUORUM));
+    }
 }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One phase of an operation: it sends one request to the replicas of a token until their replies form a quorum or its
- * deadline passes. It can then start again. Confined to one data loop.
+ * deadline passes, which in a {@linkplain KnownOutages known outage} it does not wait for. It can then start again. Confined to one data loop.
  *
  * <p>A round starts with the nodes most likely to suffice. When one of them refuses, or their replies do not form a
  * quorum, or the hedge delay passes, it also asks every node that a reply names, and walks clockwise through each rack
@@ -75,6 +75,11 @@ public abstract class Round {
     protected abstract void askDeferredNodes(@Nullable Reply reply);
 
     protected abstract void handleTimeout();
+
+    /** Reports that there is no quorum, before the deadline. The operation must not try again. A scan never ends so. */
+    protected void handleOutage() {
+        handleTimeout();
+    }
 
     /** Returns whether the nodes of {@code rack} must not be asked yet. */
     protected boolean isRackDeferred(int rack) {
@@ -212,6 +217,7 @@ public abstract class Round {
             reply.getTargets().forEach(this::askNode);
             askMoreNodes(false);
         }
+        tryEndInOutage();
     }
 
     final void handleTimer(long nowNanos) {
@@ -221,11 +227,17 @@ public abstract class Round {
         if (Math.abs(nowNanos - deadlineNanos) <= 2 * MAX_RETRY_DELAY_NANOS
                 && nowNanos - startNanos >= MIN_SILENCE_NANOS) {
             table.recordUnavailableOwners(request, startNanos, replies);
+            if (nowNanos - deadlineNanos >= 0) {
+                table.recordOutage(request, nowNanos);
+            }
         }
         if (nowNanos - deadlineNanos >= 0) {
             table.recordTimeout(nowNanos - startNanos);
             finish();
             handleTimeout();
+            return;
+        }
+        if (tryEndInOutage()) {
             return;
         }
         long hedgeDelayNanos = table.getHedges().getDelayNanos();
@@ -258,6 +270,42 @@ public abstract class Round {
             // A short silence is usually a stall of all replicas, which requests to further nodes would prolong.
             askMoreNodes(polling || (stalled && !replies.hasOwnerReply()));
         }
+    }
+
+    /** Ends the round if its owners have a known outage, and every node that may still answer has done so. */
+    private boolean tryEndInOutage() {
+        KnownOutages.Outage outage = request.getKind() == RequestKind.SCAN ? null : table.findOutage(request);
+        if (outage == null || !awaitsOnlyFailedNodes(outage)) {
+            return false;
+        }
+        if (!widened) {
+            askDeferredNodes(null);
+            askMoreNodes(false);
+            if (!awaitsOnlyFailedNodes(outage)) {
+                return false;
+            }
+        }
+        // Without an owner's descriptor, only a full round can show that the range has other owners by now.
+        if (replies.hasOwnerReply()) {
+            table.recordOutage(request, outage.timeoutNanos());
+        }
+        table.recordTimeout(table.getTimeNanos() - startNanos);
+        finish();
+        handleOutage();
+        return true;
+    }
+
+    /** A DOWN verdict can be wrong, so the node must also have ignored all requests since the outage's timeout. */
+    private boolean awaitsOnlyFailedNodes(KnownOutages.Outage outage) {
+        for (int index = 0; index < contacts.size(); index++) {
+            Contact contact = contacts.getContact(index);
+            if (contact.awaitingReply
+                    && (table.getCluster().isUp(contact.peer.getNode())
+                            || !getQueue(contact).isSilentSince(outage.timeoutNanos()))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /**

@@ -55,6 +55,7 @@ public final class RoundTable {
     private final Router router;
     private final HedgePolicy hedges;
     private final RoundStatistics statistics;
+    private final KnownOutages outages = new KnownOutages();
     private final ReplySetCache replySets = new ReplySetCache();
     private final SequenceTable<Round> rounds;
     private final Reply decodedReply = new Reply();
@@ -209,7 +210,23 @@ public final class RoundTable {
         return timeouts.isActive(nowNanos) ? timeouts.getCountedWaitNanos(sinceNanos, nowNanos) : 0;
     }
 
+    /** See {@link KnownOutages}. */
+    KnownOutages.@Nullable Outage findOutage(ReplicaRequest request) {
+        return outages.isActive(getTimeNanos()) ? outages.findOutage(getPhase(request), getTimeNanos()) : null;
+    }
+
+    void recordOutage(ReplicaRequest request, long timeoutNanos) {
+        outages.recordOutage(getPhase(request), timeoutNanos, getTimeNanos());
+    }
+
+    private KnownOutages.Phase getPhase(ReplicaRequest request) {
+        return new KnownOutages.Phase(request.getKind() == RequestKind.STORE, listOwners(request.getToken()));
+    }
+
     void recordAvailableOwners(ReplicaRequest request) {
+        if (outages.isActive(getTimeNanos())) {
+            outages.removeOutage(getPhase(request));
+        }
         if (timeouts.isActive(getTimeNanos())) {
             timeouts.recordQuorum(request.getKind() == RequestKind.STORE, listOwners(request.getToken()));
         }

@@ -58,6 +58,7 @@ public final class RequestQueue {
     private long deadlineNanos;
     private long lastSendNanos;
     private long lastProgressNanos;
+    private long lastAcknowledgementNanos;
 
     /** Whether the outbox has this queue in its list to flush, and in its list to check on its timer. */
     boolean flushScheduled;
@@ -68,6 +69,7 @@ public final class RequestQueue {
         this.outbox = outbox;
         this.peer = peer;
         this.kind = kind;
+        this.lastAcknowledgementNanos = outbox.getTimeNanos();
     }
 
     /**
@@ -131,7 +133,13 @@ public final class RequestQueue {
         return lastProgressNanos;
     }
 
+    /** Returns whether a batch has been sent and is unacknowledged, and none was acknowledged after {@code sinceNanos}. */
+    public boolean isSilentSince(long sinceNanos) {
+        return acknowledgedPosition < sentPosition && lastAcknowledgementNanos - sinceNanos <= 0;
+    }
+
     public void acknowledge(long position) {
+        lastAcknowledgementNanos = outbox.getTimeNanos();
         if (position > acknowledgedPosition && position <= sentPosition) {
             acknowledgedPosition = position;
             lastProgressNanos = outbox.getTimeNanos();
