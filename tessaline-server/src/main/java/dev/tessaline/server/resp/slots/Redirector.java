@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * of them is redirected, and all of them if that does not help. The invariants are:
  *
  * <ul>
- *   <li>No redirect names a slot that this node's map gives to this node, or a target that the map omits as failed.
+ *   <li>A redirect names the node of the present map, unless that is this node or may have failed.
  *   <li>A command on several slots is never redirected, because no one target is right for it.
  *   <li>No command overtakes a redirected one of its slot. It follows that one to the same target, or else waits until
  *       the client has had time to repeat it. Where the client could be waiting for this reply first, it is refused.
@@ -142,14 +142,17 @@ public final class Redirector {
         }
         hints.getDrain().recordCommand();
         if (earlier != null && followsRedirect) {
-            return followRedirect(view, earlier, slot, command, nowNanos);
+            if (earlier.isCurrent(view, slot)) {
+                return createRedirect(view, earlier, slot, command);
+            }
+            return earlier.isPending(nowNanos) ? delayOrRefuse(earlier, command) : null;
         }
         if (!isRedirectDue(view, slot, nowNanos)
                 || (earlier != null && !earlier.isCurrent(view, slot))
                 || !trySelectCommand(view, effect, hasLaterInput, nowNanos)) {
             return null;
         }
-        redirected = earlier == null ? new RedirectedSlots(view.map(), nowNanos) : earlier;
+        redirected = earlier == null ? new RedirectedSlots(view.map()) : earlier;
         return createRedirect(view, redirected, slot, command);
     }
 
@@ -186,21 +189,6 @@ public final class Redirector {
         return pipeline.reliesOnOrder(nowNanos) && !view.localSlots().isEmpty();
     }
 
-    private @Nullable Decision followRedirect(
-            SlotView view, RedirectedSlots earlier, int slot, DataCommand command, long nowNanos) {
-        if (earlier.isCurrent(view, slot)) {
-            return createRedirect(view, earlier, slot, command);
-        }
-        if (!earlier.isPending(nowNanos)) {
-            return null;
-        }
-        return view.localSlots().get(slot)
-                        || !view.availableNodes()
-                                .contains(earlier.getTarget(slot).id())
-                ? delayOrRefuse(earlier, command)
-                : createRedirect(view, earlier, slot, command);
-    }
-
     /** Decides on a command that cannot follow a pending redirect of its slot. */
     private @Nullable Decision delayOrRefuse(RedirectedSlots earlier, DataCommand command) {
         if (earlier.wasUnreadAt(command.getArrivalNanos())) {
@@ -213,9 +201,9 @@ public final class Redirector {
     }
 
     private static Decision createRedirect(SlotView view, RedirectedSlots slots, int slot, DataCommand command) {
-        slots.recordRedirect(view, slot, command.getSequenceNumber());
+        slots.recordRedirect(slot, command.getSequenceNumber());
         return new Decision.Reject("MOVED " + slot + " "
-                + view.formatEndpoint(slots.getTarget(slot).address()));
+                + view.formatEndpoint(view.map().getNode(slot).address()));
     }
 
     /** Records a misrouted command, and returns whether its client should be made to reload its map. */

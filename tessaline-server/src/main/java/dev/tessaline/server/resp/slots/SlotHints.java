@@ -17,7 +17,6 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -156,10 +155,6 @@ public final class SlotHints {
                 recentSlots,
                 localChangeNanos,
                 getLocalState(),
-                candidates.stream()
-                        .filter(SlotCandidate::available)
-                        .map(candidate -> candidate.member().id())
-                        .collect(Collectors.toSet()),
                 tracker.findSuspectedPeers(),
                 candidates.stream().allMatch(tracker::isGossiped),
                 inputs.allHaveClusterPort().getAsBoolean());

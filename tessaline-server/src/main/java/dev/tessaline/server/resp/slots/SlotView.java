@@ -12,7 +12,6 @@ import java.util.Set;
  * @param localSlots the slots of this node. It is the same instance until they change.
  * @param recentSlots the slots that this node has, or had before one of the last changes
  * @param localChangeNanos when {@code localSlots} last changed
- * @param availableNodes the members that {@code map} does not omit as failed, stopping or departed
  * @param suspectedPeers the members that have missed a poll or lost a connection
  * @param gossiped whether {@code map} follows from gossip alone, so that the other nodes compute it too
  */
@@ -22,7 +21,6 @@ record SlotView(
         BitSet recentSlots,
         long localChangeNanos,
         LocalState localState,
-        Set<NodeId> availableNodes,
         Set<NodeId> suspectedPeers,
         boolean gossiped,
         boolean advertisesClusterPort) {

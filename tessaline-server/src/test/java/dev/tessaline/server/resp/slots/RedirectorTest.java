@@ -18,7 +18,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -47,7 +46,6 @@ class RedirectorTest {
         List<String> keys = Stream.concat(KEYS.stream().limit(40), Stream.of("{key0}a", "{key1}a"))
                 .toList();
         List<Command> redirected = new ArrayList<>();
-        Set<Command> firstOfSlot = new HashSet<>();
         Set<Outcome> singleSlotOutcomes = EnumSet.noneOf(Outcome.class);
         Set<Outcome> multiSlotOutcomes = EnumSet.noneOf(Outcome.class);
         for (int step = 0; step < 12_000; step++) {
@@ -69,22 +67,15 @@ class RedirectorTest {
                     random.nextInt(4) == 0,
                     random.ints(keyCount, 0, keys.size()).mapToObj(keys::get).toArray(String[]::new));
             redirected.removeIf(earlier -> command.startNanos - earlier.writtenNanos >= SECOND.toNanos());
-            List<Command> predecessors = redirected.stream()
-                    .filter(earlier -> !Collections.disjoint(earlier.listSlots(), command.listSlots()))
-                    .toList();
 
-            // A redirect that only follows an earlier one is protected until it is written.
-            predecessors.stream()
-                    .filter(earlier -> firstOfSlot.contains(earlier) || client.unanswered.contains(earlier))
+            redirected.stream()
+                    .filter(earlier -> !Collections.disjoint(earlier.listSlots(), command.listSlots()))
                     .forEach(earlier -> assertThat(command.outcome == REFUSED || earlier.target.equals(command.target))
                             .as("%s after %s", command, earlier)
                             .isTrue());
             if (command.outcome == REDIRECTED) {
                 checkTarget(command);
                 redirected.add(command);
-                if (predecessors.isEmpty()) {
-                    firstOfSlot.add(command);
-                }
             }
             (command.listSlots().size() > 1 ? multiSlotOutcomes : singleSlotOutcomes).add(command.outcome);
         }
@@ -349,6 +340,7 @@ class RedirectorTest {
         assertThat(command.listSlots()).as("the slots of %s", command).hasSize(1);
         assertThat(node.getMappedNode(command.listSlots().getFirst()))
                 .as("the mapped node of %s", command)
+                .isEqualTo(command.target)
                 .isNotEqualTo(node.address);
         boolean degraded = node.hints.findView().localState() == SlotView.LocalState.DEGRADED;
         assertThat(node.view.getMembers().stream()
