@@ -24,6 +24,7 @@ import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.session.TransactionState;
 import dev.tessaline.server.resp.session.TransactionState.Step;
 import dev.tessaline.server.resp.session.TransactionState.Watch;
+import dev.tessaline.server.resp.slots.Redirector;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
