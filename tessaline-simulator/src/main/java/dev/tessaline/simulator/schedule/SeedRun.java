@@ -1,5 +1,6 @@
 package dev.tessaline.simulator.schedule;
 
+import dev.tessaline.core.replication.protocol.ForwardTicket;
 import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.simulator.check.Check;
@@ -30,6 +31,7 @@ public final class SeedRun {
     private static final int SEEDS_PER_BACKUP_RUN = 4;
     private static final int SEEDS_PER_RESTORE_RUN = 2;
     private static final int SEEDS_PER_OVERLOAD_RUN = 5;
+    private static final int SEEDS_PER_RUN_WITHOUT_FORWARDING = 3;
 
     private static final double DISASTER_PROBABILITY = 0.1;
     private static final Duration UNLIMITED_DAMAGE_FINAL_DURATION = Duration.ofSeconds(15);
@@ -123,6 +125,11 @@ public final class SeedRun {
         }
         for (int index = 0; index < WATCHED_TOKEN_COUNT; index++) {
             cluster.watchToken(context.random.generator().nextLong());
+        }
+        if (seed % SEEDS_PER_RUN_WITHOUT_FORWARDING == 1) {
+            // Forwarding avoids most races of proposals, which must be safe without it.
+            cluster.getNetwork().drop(packet -> packet.type() == ForwardTicket.Probe.TYPE);
+            counts.put("runs without forwarding", 1L);
         }
         Workload workload = cluster.startWorkload(context.parameters.workload());
 

@@ -1,0 +1,67 @@
+# Forwarding the requests of a contended key
+
+## The problem
+
+A key completes one proposal at a time, and a proposal serves only the waiting commands of one data loop. With six
+loops on a counter, each command waited for five other proposals, and three of four prepares were outbid. With syncs
+of 5 ms or more, or saturated nodes, commands timed out or ended `UNCERTAIN` without any fault. Proxies multiply the
+coordinators by a thousand.
+
+## Options
+
+**Forward every proposal of a proxy.** This was the plan, since thousands of proxies that poll and prepare would
+livelock. But a forwarded write cannot be hedged, so each node's death would leave the `DEL`s and conditional writes of
+all its keys `UNCERTAIN`, quiet ones too. Not built.
+
+**Remember contended keys in each coordinator.** A proxy that increments a shared counter once a second remembers
+nothing, and there may be 5,000 of them. Not built.
+
+**Read the contention from the record.** The ballot of a conditional write already leads cluster time by 28-56 ms. So a
+record whose ballot is another loop's and still ahead proves a recent proposal from elsewhere. That needs no state, and
+is the same for members and proxies. Chosen.
+
+Its price is that every batch still queries before it is forwarded. That query has uses: a failed condition ends as a
+hedged read, and the coordinator has reserved the memory for the value that comes back.
+
+## What is not forwarded
+
+- **A batch that has stored.** The plan was to send its attempts along. The coordinator that made an attempt can judge
+  it by itself, and once a settled record supersedes it, the batch is free to go. So a proxy does prepare.
+- **Reports,** which have always been stored blind before they propose, and come from one sender per key.
+- **Values above 64 KiB,** which would need a second memory budget with its own queue at the home.
+
+## At most once, and never late
+
+The transport may duplicate a message, and a restarted home forgets what it has run. A deadline in cluster time alone
+is too coarse: two nodes may differ by a second, of a timeout of 1.8 s.
+
+A ticket solves both. It names the process, and has a reading of its monotonic clock that precedes its arrival. So the
+sender can state a deadline in the home's clock that is no later than its own. The same reading of cluster time covers
+a suspended machine, whose monotonic clock stops. The home remembers a batch only until that deadline.
+
+A late copy is ignored, not refused, because an earlier one may have run. For the same reason `OVERLOADED` is recorded
+like any other result.
+
+The probe also shows that the home is alive. A ticket is used for two hedge delays, so a death costs the writes of
+about 8 ms, and not those until the failure detector's verdict.
+
+## Evidence
+
+Three nodes with two data loops each and the three generators shared three vCPUs of a busy machine. Sixty connections
+incremented one key; one run each.
+
+| | `INCR`/s | Median | p99 | CPU per request | Outbid rounds at one node |
+|---|---|---|---|---|---|
+| Without forwarding | 2,702 | 22 ms | 41 ms | 635 µs | 28,225 of 37,195 prepares |
+| With it | 7,087 | 8 ms | 29 ms | 255 µs | 6 of 12,498 |
+
+Six mutations cover the rules. The first test of the process id passed without that rule, because the simulator gives
+each process another monotonic origin, and so the deadline rejected the batch. Real processes of one boot share the
+clock. The test now changes only the id.
+
+Forwarding removes most races from the simulator too, so a third of its seeds drop the probes.
+
+## Left open
+
+While a write awaits a dead home, the key's other commands at that coordinator wait too, reads included. Ending it
+earlier would let the home apply it after them.
