@@ -1,5 +1,6 @@
 package dev.tessaline.core.store;
 
+import java.util.BitSet;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -26,6 +27,7 @@ public final class PackedRecords {
     private static final int INITIAL_CAPACITY_BYTES = 256;
     private static final byte[] NO_BYTES = {};
 
+    private final BitSet storedUnchanged = new BitSet();
     private byte[] bytes;
     private int sizeBytes;
     private int count;
@@ -97,6 +99,16 @@ public final class PackedRecords {
         return extended;
     }
 
+    /** Notes that the merge of record number {@code index} made it the record of its key, and that it inherited nothing. */
+    public void markStoredUnchanged(int index) {
+        storedUnchanged.set(index);
+    }
+
+    /** Returns true only if a read right after the merge of record number {@code index} would have returned exactly that record. */
+    public boolean isStoredUnchanged(int index) {
+        return storedUnchanged.get(index);
+    }
+
     public int getSizeBytes() {
         return sizeBytes;
     }
@@ -110,6 +122,7 @@ public final class PackedRecords {
         sizeBytes = 0;
         count = 0;
         extended = false;
+        storedUnchanged.clear();
     }
 
     /** Returns the array that holds the records, the first at offset 0. */

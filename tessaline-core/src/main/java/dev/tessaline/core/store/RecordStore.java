@@ -47,7 +47,8 @@ public interface RecordStore {
      * Applies {@link VersionedValue#mergeInto} to each of {@code records}, with one request to the commit queue but not
      * atomically. Success means that each, or a later one, is durable. Storage owns {@code records} until
      * {@code completion} runs, in a later task and after those of the session's earlier mutations, also if it fails or is
-     * empty. The write fails if it has not started by {@code deadlineNanos}.
+     * empty. The write fails if it has not started by {@code deadlineNanos}. After a success, {@link
+     * PackedRecords#isStoredUnchanged} may hold for some records.
      */
     void write(PackedRecords records, long deadlineNanos, Completion completion);
 

@@ -28,8 +28,10 @@ final class ChangeBuffer {
     }
 
     void addMerges(PackedRecords packed) throws IOException {
-        for (int offset = 0; offset < packed.getSizeBytes(); offset = packed.getNextOffset(offset)) {
-            addMerge(packed.getBytes(), packed.readHeader(offset, incoming));
+        for (int index = 0, offset = 0; index < packed.getCount(); index++, offset = packed.getNextOffset(offset)) {
+            if (addMerge(packed.getBytes(), packed.readHeader(offset, incoming))) {
+                packed.markStoredUnchanged(index);
+            }
         }
     }
 
@@ -44,18 +46,22 @@ final class ChangeBuffer {
         }
     }
 
-    private void addMerge(byte[] valueSource, int valueOffset) throws IOException {
+    /** Returns true only if {@link #incoming} replaces the present record and inherits nothing. */
+    private boolean addMerge(byte[] valueSource, int valueOffset) throws IOException {
         boolean sideRows = readPresent();
         if (present.isAbsent() || incoming.getVersion().replacesUnchanged(present.getVersion())) {
             incoming.setExtension(incoming.getExtension().inheritPromise(present.getExtension()));
             logWriter.addEntry(incoming, valueSource, valueOffset, sideRows);
-        } else if (incoming.supersedes(present)
+            return present.getExtension().isNone();
+        }
+        if (incoming.supersedes(present)
                 || (incoming.needsValueComparison(present) && hasHigherValue(valueSource, valueOffset))) {
             inheritFrom(present, incoming);
             logWriter.addEntry(incoming, valueSource, valueOffset, sideRows);
         } else if (incoming.changes(present)) {
             updatePresent(sideRows);
         }
+        return false;
     }
 
     /** Logs what {@link #present} inherits from {@link #incoming}, which it supersedes. A prepare never copies the value. */

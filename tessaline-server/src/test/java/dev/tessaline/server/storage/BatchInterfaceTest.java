@@ -1,5 +1,7 @@
 package dev.tessaline.server.storage;
 
+import dev.tessaline.core.store.Version;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -58,6 +60,25 @@ class BatchInterfaceTest {
             assertThat(outcomes).containsExactly("key:0 stored", "key:1 failed", "key:2 stored");
             assertThat(store.scanAll()).containsExactlyInAnyOrder(records.get(0), records.get(2));
         }
+    }
+
+    @Test
+    void marksTheRecordsThatItStoresUnchanged() throws IOException {
+        Key promisedKey = Key.of("promised");
+        PackedRecords records = PackedRecords.of(List.of(
+                new KeyedValue(KEY, TestStore.createValue(5, 10)),
+                new KeyedValue(KEY, TestStore.createValue(4, 10)),
+                new KeyedValue(KEY, TestStore.createValue(6, 10)),
+                new KeyedValue(promisedKey, TestStore.createValue(5, 10))));
+        try (var store = new TestStore(directory)) {
+            store.write(promisedKey, VersionedValue.createPlaceholder(new Version(9, 1)));
+
+            TestStore.mutate(done -> store.session.write(records, RecordStore.NO_DEADLINE, done));
+        }
+
+        assertThat(IntStream.range(0, 4).filter(records::isStoredUnchanged)).containsExactly(0, 2);
+        records.clear();
+        assertThat(records.isStoredUnchanged(0)).isFalse();
     }
 
     @Test

@@ -1,5 +1,8 @@
 package dev.tessaline.server.storage;
 
+import dev.tessaline.core.store.PackedRecords;
+import java.util.stream.IntStream;
+import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.ring.RangeSet;
@@ -124,12 +127,19 @@ class StorageModelTest {
 
     private void applyMutations() {
         List<CompletableFuture<Object>> results = new ArrayList<>();
+        List<Runnable> checks = new ArrayList<>();
         for (int count = random.nextInt(1, 5); count > 0; count--) {
             Mutation mutation = model.createMutation();
+            if (mutation instanceof Mutation.Merge(PackedRecords records)) {
+                BitSet unchanged = model.findUnchangedRecords(records.toList());
+                checks.add(() -> assertThat(IntStream.range(0, records.getCount()).filter(records::isStoredUnchanged))
+                        .allMatch(unchanged::get));
+            }
             changes.addAll(model.apply(mutation));
             results.add(TestStore.start(done -> StoreModel.submit(store.session, mutation, done)));
         }
         results.forEach(CompletableFuture::join);
+        checks.forEach(Runnable::run);
     }
 
     private void loadDuringWrites() {

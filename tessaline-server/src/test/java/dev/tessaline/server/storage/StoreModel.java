@@ -1,5 +1,8 @@
 package dev.tessaline.server.storage;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.BitSet;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Completion;
@@ -102,6 +105,19 @@ final class StoreModel {
             records.keySet().removeIf(key -> deletion.ranges().contains(key.getToken()));
         }
         return changes;
+    }
+
+    /** Returns the indexes of the records that their merge would store unchanged, without applying them. */
+    BitSet findUnchangedRecords(List<KeyedValue> batch) {
+        var unchanged = new BitSet();
+        Map<Key, VersionedValue> merged = new HashMap<>();
+        for (int index = 0; index < batch.size(); index++) {
+            Key key = batch.get(index).key();
+            VersionedValue value = batch.get(index).value();
+            merged.put(key, value.mergeInto(merged.getOrDefault(key, records.get(key))));
+            unchanged.set(index, value.equals(merged.get(key)));
+        }
+        return unchanged;
     }
 
     VersionedValue read(Key key) {

@@ -118,9 +118,12 @@ class ProposalRetryTest extends ProposalFixture {
                 Duration.ofMillis(1760), call -> proposer.coordinator.update(KEY, new Increment(1), call));
         var later = startUpdate(proposer, new Increment(1));
         runFor(20);
-        holdPrepares(rival, third);
+        NetworkRule prepares = holdPrepares(rival, third);
         dropQueries(rival, third);
         assertThat(cluster.awaitResult(startIncrement(rival))).isEqualTo(3);
+        // Without the rival's promise, the third replica would vote for the held accept.
+        prepares.release();
+        runFor(20);
         NetworkRule queries = network.drop(
                 packet -> packet.type() == QUERY_TYPE && packet.source().equals(proposer.host));
         accepts.release();

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StoreServer {
     private static final int MAX_SPARE_BYTES = 4 << 20;
+    private static final int NOT_WRITTEN = -1;
 
     private final StorageException queueFullError = StorageException.createQueueFullError();
     private final ReplicationContext context;
@@ -52,6 +53,9 @@ final class StoreServer {
         /** STORED if the record is written; otherwise the refusal. */
         private ReplyStatus status = ReplyStatus.STORED;
 
+        /** The index in the records of the batch, or {@link #NOT_WRITTEN}. */
+        private int recordIndex;
+
         private boolean newReport;
         private boolean confirmation;
         private long sourceReplicatedRound;
@@ -65,7 +69,7 @@ final class StoreServer {
                     || (status == ReplyStatus.BELOW_PURGED_ROUND && !received.isPlaceholder());
         }
 
-        /** {@code present} was read after the store was durable, so either a prepare has seen the store, or it shows here. */
+        /** {@code present} is the record after the store's merge, so either a prepare has seen the store, or it shows here. */
         ReplyStatus selectStatus(RecordBuffer present, RecentReports recentReports) {
             if (status == ReplyStatus.BELOW_PURGED_ROUND && !isRedundant(present)) {
                 return status;
@@ -171,7 +175,9 @@ final class StoreServer {
             attempt.sourceReplicatedRound = request.getSourceReplicatedRound();
 
             attempt.status = attempt.state.acceptsStores() ? admitStore(request) : ReplyStatus.NOT_OWNER;
+            attempt.recordIndex = NOT_WRITTEN;
             if (copiesRecord && (attempt.status == ReplyStatus.STORED || keepsDuringCatchUp(request, attempt.state))) {
+                attempt.recordIndex = records.getCount();
                 request.addRecordTo(records);
             }
             attempt.received.copyKey(record);
@@ -260,16 +266,25 @@ final class StoreServer {
         private void prefetchPresentRecords() {
             int tokenCount = 0;
             for (int index = 0; index < count; index++) {
-                if (attempts.get(index).needsPresentRecord()) {
-                    tokens[tokenCount++] = attempts.get(index).token;
+                StoreAttempt attempt = attempts.get(index);
+                if (attempt.needsPresentRecord() && !isStoredUnchanged(attempt)) {
+                    tokens[tokenCount++] = attempt.token;
                 }
             }
             store.prefetch(tokens, tokenCount);
         }
 
+        private boolean isStoredUnchanged(StoreAttempt attempt) {
+            return attempt.recordIndex != NOT_WRITTEN && records.isStoredUnchanged(attempt.recordIndex);
+        }
+
         private ReplyStatus compareWithPresentRecord(int index, ReplyReceiver destination) {
             StoreAttempt attempt = attempts.get(index);
             RecordBuffer present = replies.getReply().getRecord();
+            if (isStoredUnchanged(attempt)) {
+                present.copyHeader(attempt.received);
+                return attempt.selectStatus(present, context.recentReports());
+            }
             present.copyKey(attempt.received);
             if (store.tryRead(present, 0)) {
                 return attempt.selectStatus(present, context.recentReports());
