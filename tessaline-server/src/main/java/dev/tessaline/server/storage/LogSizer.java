@@ -7,15 +7,19 @@ import dev.tessaline.server.storage.log.RingLog;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
+import java.util.function.LongPredicate;
 
 /**
  * Fits the log to one round of the writes, so that keys which are overwritten in turn never reach the cold store. While the
  * oldest entries are still the latest of their keys, the lap is extended. Once they are overwritten they are dropped, down to the
- * size that fits in memory, and a lap with much unused space ends early. See journal/log-larger-than-memory.md. Used by the
+ * size that fits in memory, and a lap with much unused space ends early. See journal/log-larger-than-memory.md.
+ *
+ * <p>Below that size, it drops the oldest entries only if practically none is live. The laps are then <b>short</b>, and rewrite
+ * few distinct blocks, which a disk with a write cache absorbs without a stall. See journal/disk-stalls.md. Used by the
  * appending thread.
  */
 final class LogSizer {
-    /** A checkpoint is due when less than this fraction of the smallest log, or of the memory for headers, is free. */
+    /** A checkpoint is due when less than this fraction of the log, at most of the one that fits in memory, or of the memory for headers, is free. */
     private static final int RESERVE_DIVISOR = 16;
 
     /** A lap cannot grow while the head is in the previous one, so it keeps this fraction free for a longer round. */
@@ -25,10 +29,13 @@ final class LogSizer {
     private static final int GROWTH_DIVISOR = 16;
     private static final int SPARSE_STEP_DIVISOR = 6;
 
-    /** If checkpoints of overwritten entries take too long for the reserve, the smallest log gets up to this fraction more. */
+    /** If checkpoints of overwritten entries take too long for the reserve, the log that fits in memory gets up to this fraction more. */
     private static final int SLACK_DIVISOR = 3;
 
     private static final double MIN_LIVE_FRACTION = 0.03;
+
+    /** A short lap copies up to this fraction of live bytes to the cold store, so that a few keys cannot keep it long. */
+    private static final double MAX_STRAY_FRACTION = 0.001;
 
     /** The log grows only while recent writes have at most this many bytes of large values per other byte. */
     private static final int MAX_LARGE_VALUE_RATIO = 2;
@@ -50,9 +57,9 @@ final class LogSizer {
     private final HotStore hot;
     private final HeaderLog headers;
     private final RingLog log;
-    private final long reserveBytes;
     private long nextSamplePosition;
     private boolean headLive;
+    private boolean headOverwritten;
 
     /** The recent large values beyond that ratio. An import of them must not accumulate behind a live head. */
     private long largeValueExcessBytes;
@@ -63,23 +70,23 @@ final class LogSizer {
         hot = records.hot();
         headers = hot.getHeaders();
         log = hot.getLog();
-        reserveBytes = Math.max(settings.getCheckpointBytes(), settings.getLogBytes() / RESERVE_DIVISOR);
     }
 
     /** Returns the used fraction of the space that is kept free for the time of a checkpoint; negative if none is used. */
     double getReserveUsage() {
         long freeLogBytes = log.getUsableBytes() - log.getUsedBytes(log.getTail());
-        return Math.max(1 - (double) freeLogBytes / reserveBytes, getHeaderReserveUsage());
+        return Math.max(1 - (double) freeLogBytes / getReserveBytes(), getHeaderReserveUsage());
     }
 
     boolean isCheckpointDue() {
-        return getReserveUsage() > 0
-                || (!headLive && log.getUsedBytes(log.getTail()) > settings.getLogBytes() - reserveBytes);
+        long keptBytes = headOverwritten ? settings.getMinLogBytes() : settings.getLogBytes();
+        return getReserveUsage() > 0 || (!headLive && log.getUsedBytes(log.getTail()) > keptBytes - getReserveBytes());
     }
 
     /** Returns the position one step after the head, or further if a grown log has only overwritten entries there. For the checkpoint thread. */
     long chooseCheckpointTarget() {
-        long limit = log.getHead() + log.getUsedBytes(hot.getPosition()) - settings.getLogBytes();
+        long usedBytes = log.getUsedBytes(hot.getPosition());
+        long limit = log.getHead() + usedBytes - settings.getMinLogBytes();
         long target = log.getHead() + settings.getCheckpointBytes();
         long tail = headers.getTail();
         for (long address = headers.getHead();
@@ -89,7 +96,18 @@ final class LogSizer {
                 target = Math.max(target, headers.getFramePosition(address));
             }
         }
-        return Math.max(target, findSparseEnd());
+        boolean shortLap = hasShortLaps() && usedBytes < settings.getLogBytes() - 2 * getReserveBytes();
+        return shortLap ? target : Math.max(target, findSparseEnd());
+    }
+
+    private boolean hasShortLaps() {
+        return settings.getMinLogBytes() < settings.getLogBytes() && directory.hasResizableLog();
+    }
+
+    private long getReserveBytes() {
+        return Math.max(
+                settings.getCheckpointBytes(),
+                Math.min(log.getUsableBytes(), settings.getLogBytes()) / RESERVE_DIVISOR);
     }
 
     /**
@@ -132,13 +150,20 @@ final class LogSizer {
         if (log.getHead() + log.getTail() >= nextSamplePosition) {
             nextSamplePosition = log.getHead() + log.getTail() + settings.getCheckpointBytes() / SAMPLES_PER_STEP;
             headLive = isHeadLive();
-            log.trimFile(TRIM_STEP_BYTES);
+            headOverwritten = !headLive
+                    && hasShortLaps()
+                    && sampleLiveFraction(PRECISE_SAMPLE_RUN_LENGTH, hot::isLive) <= MAX_STRAY_FRACTION;
+            log.trimFile(TRIM_STEP_BYTES, settings.getLogBytes());
         }
         if (!log.isResizable() || !directory.hasResizableLog()) {
             return;
         }
         long lapBytes = log.getOffset(log.getTail());
-        if (usedBytes > (1 - MIN_FREE_FRACTION) * usableBytes) {
+        if (lapBytes >= settings.getMinLogBytes() && usedBytes < (1 - MAX_FREE_FRACTION) * lapBytes) {
+            log.setUsableBytes(lapBytes);
+        } else if (usableBytes < settings.getLogBytes() && hasShortLaps()) {
+            log.setUsableBytes(settings.getLogBytes());
+        } else if (usedBytes > (1 - MIN_FREE_FRACTION) * usableBytes) {
             if (headLive
                     && largeValueExcessBytes < windowBytes / 2
                     && directory.getSpace().isAmple()) {
@@ -152,8 +177,6 @@ final class LogSizer {
                                 settings.getMaxLogBytes(),
                                 settings.getLogBytes() + settings.getLogBytes() / SLACK_DIVISOR)));
             }
-        } else if (lapBytes >= settings.getLogBytes() && usedBytes < (1 - MAX_FREE_FRACTION) * lapBytes) {
-            log.setUsableBytes(lapBytes);
         }
     }
 
@@ -161,19 +184,18 @@ final class LogSizer {
         return 1 - RESERVE_DIVISOR * (1 - (double) headers.getUsedBytes() / settings.getMaxHeaderBytes());
     }
 
+    /** Large values count as overwritten: the cold store rarely rewrites them, and a log full of them would slow all later writes. */
     private boolean isHeadLive() {
-        double liveFraction = sampleLiveFraction(SAMPLE_RUN_LENGTH);
+        LongPredicate isLive = address -> headers.isSmallRecord(address) && hot.isLive(address);
+        double liveFraction = sampleLiveFraction(SAMPLE_RUN_LENGTH, isLive);
         if (liveFraction > MIN_LIVE_FRACTION && liveFraction <= MAX_DOUBTFUL_LIVE_FRACTION) {
-            liveFraction = sampleLiveFraction(PRECISE_SAMPLE_RUN_LENGTH);
+            liveFraction = sampleLiveFraction(PRECISE_SAMPLE_RUN_LENGTH, isLive);
         }
         return liveFraction > MIN_LIVE_FRACTION;
     }
 
-    /**
-     * Samples the bytes that the next two checkpoints would pass; a concurrent checkpoint at worst distorts the sample. Large
-     * values count as overwritten: the cold store rarely rewrites them, and a log full of them would slow all later writes.
-     */
-    private double sampleLiveFraction(int runLength) {
+    /** Samples the bytes that the next two checkpoints would pass; a concurrent checkpoint at worst distorts the sample. */
+    private double sampleLiveFraction(int runLength, LongPredicate isLive) {
         long head = headers.getHead();
         long end = headers.findAddress(log.getHead() + 2 * settings.getCheckpointBytes(), headers.getTail());
         long strideBytes = (end - head) / SAMPLE_RUN_COUNT;
@@ -191,7 +213,7 @@ final class LogSizer {
             for (int index = 0; index < runLength && address < start + strideBytes; index++) {
                 int entryBytes = headers.getEntryBytes(address);
                 sampleBytes += entryBytes;
-                liveBytes += headers.isSmallRecord(address) && hot.isLive(address) ? entryBytes : 0;
+                liveBytes += isLive.test(address) ? entryBytes : 0;
                 address = headers.getNextAddress(address);
             }
         }

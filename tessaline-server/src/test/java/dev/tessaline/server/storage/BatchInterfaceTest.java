@@ -1,7 +1,5 @@
 package dev.tessaline.server.storage;
 
-import dev.tessaline.core.store.Version;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +10,7 @@ import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.PackedRecords;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.RecordStore;
+import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -23,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

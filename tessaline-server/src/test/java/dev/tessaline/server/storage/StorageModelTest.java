@@ -1,8 +1,5 @@
 package dev.tessaline.server.storage;
 
-import dev.tessaline.core.store.PackedRecords;
-import java.util.stream.IntStream;
-import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.ring.RangeSet;
@@ -11,6 +8,7 @@ import dev.tessaline.core.store.ChangeCursor;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.PackedRecords;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
@@ -23,10 +21,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -52,6 +52,7 @@ class StorageModelTest {
     private TestStore store;
     private ChangeCursor cursor;
     private boolean withPromises;
+    private boolean withOverwrites;
 
     static LongStream getSeeds() {
         return LongStream.range(0, Long.getLong("tessaline.storage.seeds", 3));
@@ -79,6 +80,17 @@ class StorageModelTest {
     @MethodSource("getSeeds")
     void matchesTheModelWithPromises(long seed) throws IOException {
         withPromises = true;
+        runSteps(seed, true);
+    }
+
+    /** Between the steps, a few keys are overwritten until the laps are short. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("getSeeds")
+    @Tag("slow")
+    void matchesTheModelWithShortLaps(long seed) throws IOException {
+        withPromises = true;
+        settings = new StorageSettings(2 * StorageSettings.MIN_MEMORY_BYTES, 0);
+        withOverwrites = true;
         runSteps(seed, true);
     }
 
@@ -110,7 +122,10 @@ class StorageModelTest {
         }
         for (int step = 0; step < STEP_COUNT; step++) {
             switch (random.nextInt(40)) {
-                case 0 -> restart(new StorageSettings(StorageSettings.MIN_MEMORY_BYTES + random.nextInt(200_000)));
+                case 0 ->
+                    restart(new StorageSettings(
+                            (withOverwrites ? 2 : 1) * StorageSettings.MIN_MEMORY_BYTES + random.nextInt(200_000),
+                            settings.shortLapBytes()));
                 case 1 -> restart(settings);
                 case 2, 3, 4 -> crashDuringWrite();
                 default -> applyMutations();
@@ -120,6 +135,9 @@ class StorageModelTest {
             checkChangeLog();
             if (step % 10 == 0) {
                 loadDuringWrites();
+            }
+            if (withOverwrites && step % 20 == 0) {
+                overwriteOneKey(step);
             }
         }
         assertThat(store.scanAll()).isEqualTo(model.scan(TokenRange.ALL));
@@ -132,14 +150,25 @@ class StorageModelTest {
             Mutation mutation = model.createMutation();
             if (mutation instanceof Mutation.Merge(PackedRecords records)) {
                 BitSet unchanged = model.findUnchangedRecords(records.toList());
-                checks.add(() -> assertThat(IntStream.range(0, records.getCount()).filter(records::isStoredUnchanged))
-                        .allMatch(unchanged::get));
+                checks.add(
+                        () -> assertThat(IntStream.range(0, records.getCount()).filter(records::isStoredUnchanged))
+                                .allMatch(unchanged::get));
             }
             changes.addAll(model.apply(mutation));
             results.add(TestStore.start(done -> StoreModel.submit(store.session, mutation, done)));
         }
         results.forEach(CompletableFuture::join);
         checks.forEach(Runnable::run);
+    }
+
+    private void overwriteOneKey(int step) {
+        for (int count = 0; count < 1000; count++) {
+            List<KeyedValue> records = List.of(
+                    new KeyedValue(Key.of("overwritten"), TestStore.createValue(1000L * step + count + 1, 3500)));
+            store.writeAll(records);
+            model.apply(new Mutation.Merge(records));
+        }
+        cursor = store.session.getChangeCursor();
     }
 
     private void loadDuringWrites() {

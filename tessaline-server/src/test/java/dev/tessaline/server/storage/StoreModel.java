@@ -1,8 +1,5 @@
 package dev.tessaline.server.storage;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.BitSet;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Completion;
@@ -18,7 +15,10 @@ import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteInfo;
 import dev.tessaline.core.store.WriteKind;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;

@@ -38,7 +38,7 @@ public final class ChangeReader {
             return null;
         }
         for (long address = start;
-                address < end && headers.isRetained(start);
+                address < end && headers.isInMemory(start);
                 address = headers.getNextAddress(address)) {
             if (headers.isFrameStart(address)
                     && (headers.getFramePosition(address) >= next
@@ -51,7 +51,7 @@ public final class ChangeReader {
                 addChange(address);
             }
         }
-        return headers.isRetained(start)
+        return headers.isInMemory(start)
                 ? new ChangePage(changes, new ChangeCursor(cursor.epochId(), next), next >= completePosition)
                 : null;
     }
@@ -59,14 +59,14 @@ public final class ChangeReader {
     /** Reads the headers of the records at the ascending {@code positions}; null if one of them is no longer retained. */
     public @Nullable List<RecordHeader> readChangesAt(long[] positions) {
         long end = headers.getTail();
-        long address = headers.getHead();
+        long address = headers.getHistoryStart();
         for (long position : positions) {
             address = headers.findAddress(position, address, end);
             if (address >= end || headers.getLogPosition(address) != position) {
                 return null;
             }
             addChange(address);
-            if (!headers.isRetained(address)) {
+            if (!headers.isInMemory(address)) {
                 return null;
             }
         }

@@ -11,6 +11,7 @@ import dev.tessaline.server.storage.log.FrameHeader;
 import dev.tessaline.server.storage.log.LogFile;
 import dev.tessaline.server.storage.memory.PagePool;
 import dev.tessaline.server.storage.memory.PagedRing;
+import dev.tessaline.server.storage.memory.StorageSettings;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 
@@ -25,6 +26,9 @@ import java.lang.invoke.VarHandle;
  * In a header update, the first field is the address of its base, or {@link HotStore#NOT_FOUND}. A base that is not
  * retained is in the cold store. A frame without keys has one placeholder.
  * No header spans two pages. Threads use it as they do a {@link PagedRing}.
+ *
+ * <p>Headers before the head may stay in memory as <b>history</b>, which only the change log reads. So a short lap does not
+ * shorten the outage after which a peer can catch up from this log.
  */
 public final class HeaderLog {
     private static final int LOG_POSITION_OFFSET = 8;
@@ -37,11 +41,17 @@ public final class HeaderLog {
 
     private final MemorySegment memory;
     private final PagedRing ring;
+    private final long historyBytes;
+    private final long maxBytes;
+    private volatile long head;
     private long tail;
+    private long tailLogPosition;
     private volatile long visibleTail;
 
-    HeaderLog(PagePool pool, Runnable pageReclaimer) {
+    HeaderLog(PagePool pool, Runnable pageReclaimer, StorageSettings settings) {
         memory = pool.getMemory();
+        historyBytes = settings.getChangeHistoryBytes();
+        maxBytes = settings.getMaxHeaderBytes();
         ring = new PagedRing(pool, pageReclaimer);
     }
 
@@ -51,7 +61,7 @@ public final class HeaderLog {
     }
 
     public long getHead() {
-        return ring.getHead();
+        return head;
     }
 
     /** Returns the address after the last frame, which is set before that frame becomes visible. */
@@ -101,6 +111,16 @@ public final class HeaderLog {
 
     /** Returns whether what this thread has read so far, at {@code address} or later, was intact. */
     public boolean isRetained(long address) {
+        VarHandle.loadLoadFence();
+        return address >= head;
+    }
+
+    long getHistoryStart() {
+        return ring.getHead();
+    }
+
+    /** Like {@link #isRetained}, but also true in the history. */
+    boolean isInMemory(long address) {
         return ring.isRetained(address);
     }
 
@@ -128,22 +148,34 @@ public final class HeaderLog {
             markReplaced(address);
         }
         visibleTail = tail;
+        tailLogPosition = frame.getPayloadEnd();
+        trimHistory();
     }
 
     void advanceHead(long address) {
-        ring.advanceHead(address);
+        head = address;
+        trimHistory();
     }
 
-    /** Returns the address of the first header at or after {@code logPosition}, or else {@code end}. */
+    private void trimHistory() {
+        for (long start = ring.getHead(); start < head; start = ring.getHead()) {
+            if (visibleTail - start <= maxBytes && tailLogPosition - getLogPosition(start) < historyBytes) {
+                return;
+            }
+            ring.advanceHead(Math.min(head, getNextPageStart(start)));
+        }
+    }
+
+    /** Returns the address of the first header at or after {@code logPosition}, history included, or else {@code end}. */
     public long findAddress(long logPosition, long end) {
-        return findAddress(logPosition, getHead(), end);
+        return findAddress(logPosition, getHistoryStart(), end);
     }
 
     /** Like {@link #findAddress(long, long)}, from the header at {@code start} on. The search is linear within a page. */
     long findAddress(long logPosition, long start, long end) {
         while (true) {
-            long head = getHead();
-            long low = Math.max(head, start);
+            long historyStart = getHistoryStart();
+            long low = Math.max(historyStart, start);
             long high = end;
             for (long middle = getNextPageStart(low); middle < high; middle = getNextPageStart(low)) {
                 long probe = getNextPageStart((low + high) / 2) < high ? getNextPageStart((low + high) / 2) : middle;
@@ -156,7 +188,7 @@ public final class HeaderLog {
             while (low < high && getLogPosition(low) < logPosition) {
                 low = getNextAddress(low);
             }
-            if (isRetained(head)) {
+            if (isInMemory(historyStart)) {
                 return low;
             }
         }
@@ -192,7 +224,7 @@ public final class HeaderLog {
         if (LogEntry.hasExtension(memory, offset)) {
             byte[] extension = LogEntry.copyExtension(memory, offset);
             // The bytes of a reused page may not decode.
-            if (isRetained(address)) {
+            if (isInMemory(address)) {
                 target.setExtension(RecordExtension.fromBytes(extension, 0, extension.length));
             }
         }

@@ -9,6 +9,7 @@ import dev.tessaline.server.storage.log.FrameHeader;
 import dev.tessaline.server.storage.log.LogReader;
 import dev.tessaline.server.storage.log.RingLog;
 import dev.tessaline.server.storage.memory.PagePool;
+import dev.tessaline.server.storage.memory.StorageSettings;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -66,12 +67,12 @@ public final class HotStore implements Closeable {
     private List<TokenRange> preparedRanges = List.of();
 
     /** Takes ownership of {@code log} and {@code pool}. The caller then publishes the frames of the log. */
-    public HotStore(RingLog log, PagePool pool, long cachedLogBytes) {
+    public HotStore(RingLog log, PagePool pool, StorageSettings settings) {
         this.log = log;
         this.pool = pool;
         values = new ValueRing(pool);
-        headers = new HeaderLog(pool, values::evictOldestPage);
-        indexer = new EntryIndexer(index, headers, values, purgeSchedule, log.getFrameBuffer(), cachedLogBytes);
+        headers = new HeaderLog(pool, values::evictOldestPage, settings);
+        indexer = new EntryIndexer(index, headers, values, purgeSchedule, log.getFrameBuffer(), settings.getLogBytes());
         durablePosition = log.getHead();
         visiblePosition = log.getHead();
     }

@@ -168,10 +168,11 @@ public final class RingLog implements Closeable {
         layout = layout.withCapacity(computeCapacity(Math.max(usableBytes, getOffset(tail))));
     }
 
-    /** Removes up to {@code maxBytes} of the file that lie beyond the end of the lap. For the appending thread. */
-    public void trimFile(long maxBytes) throws IOException {
-        if (file.getSizeBytes() > layout.capacityBytes()) {
-            file.truncate(Math.max(layout.capacityBytes(), file.getSizeBytes() - maxBytes));
+    /** Removes up to {@code maxBytes} of the file that neither the lap nor one of {@code keptUsableBytes} needs. For the appending thread. */
+    public void trimFile(long maxBytes, long keptUsableBytes) throws IOException {
+        long keptBytes = Math.max(layout.capacityBytes(), computeCapacity(keptUsableBytes));
+        if (file.getSizeBytes() > keptBytes) {
+            file.truncate(Math.max(keptBytes, file.getSizeBytes() - maxBytes));
         }
     }
 

@@ -4,14 +4,16 @@ package dev.tessaline.server.storage.memory;
  * The resources of the storage engine.
  *
  * @param memoryBytes the memory that storage may use outside the Java heap
+ * @param shortLapBytes the size down to which the log drops overwritten entries although it has memory for more
  */
-public record StorageSettings(long memoryBytes) {
+public record StorageSettings(long memoryBytes, long shortLapBytes) {
     public static final long MIN_MEMORY_BYTES = 1L << 20;
     public static final StorageSettings DEFAULT = new StorageSettings(256L << 20);
 
     /** A start reads the whole log, so this bounds the time of a restart. */
     private static final long MAX_LOG_BYTES = 8L << 30;
 
+    private static final long DEFAULT_SHORT_LAP_BYTES = 1L << 30;
     private static final long LOG_ALIGNMENT_BYTES = 4096;
     private static final long MAX_MEMTABLE_BYTES = 64L << 20;
     private static final long MAX_TOKEN_FILTER_BYTES = 512L << 20;
@@ -23,9 +25,23 @@ public record StorageSettings(long memoryBytes) {
         }
     }
 
-    /** Returns the smallest size of the log, at which all its values are in memory. */
+    public StorageSettings(long memoryBytes) {
+        this(memoryBytes, DEFAULT_SHORT_LAP_BYTES);
+    }
+
+    /** Returns the size of the log at which all its values are in memory. No live entry leaves a smaller log by choice. */
     public long getLogBytes() {
         return Math.min(Math.ceilDiv(memoryBytes / 10 * 7, LOG_ALIGNMENT_BYTES) * LOG_ALIGNMENT_BYTES, MAX_LOG_BYTES);
+    }
+
+    /** Returns the size of a log whose entries are all overwritten soon. */
+    public long getMinLogBytes() {
+        return Math.clamp(shortLapBytes, getLogBytes() / 4, getLogBytes());
+    }
+
+    /** Returns the length of log whose headers stay in memory for the change log, even if the file has dropped their entries. */
+    public long getChangeHistoryBytes() {
+        return getMinLogBytes() < getLogBytes() ? getLogBytes() : 0;
     }
 
     public long getMaxLogBytes() {
@@ -44,7 +60,7 @@ public record StorageSettings(long memoryBytes) {
 
     /** Returns how much of the log a checkpoint frees: 1/32, or more of a small log, since each costs several syncs. */
     public long getCheckpointBytes() {
-        return Math.clamp(16L << 20, getLogBytes() / 32, getLogBytes() / 8);
+        return Math.clamp(16L << 20, getLogBytes() / 32, getMinLogBytes() / 8);
     }
 
     /** Returns the size of one memtable, which a checkpoint does not fill unless the log is very small or very large. */

@@ -55,11 +55,9 @@ public record RecordDatabase(HotStore hot, ColdStore cold, StorageSettings setti
         }
         long logBytes = records.hot.getLog().getUsableBytes();
         if (directory.getSpace().isFull()
-                || (logBytes >= settings.getLogBytes()
-                        && logBytes
-                                <= (directory.hasResizableLog()
-                                        ? settings.getMaxLogBytes()
-                                        : settings.getLogBytes()))) {
+                || (directory.hasResizableLog()
+                        ? logBytes >= settings.getMinLogBytes() && logBytes <= settings.getMaxLogBytes()
+                        : logBytes == settings.getLogBytes())) {
             return records;
         }
         try (records) {
@@ -249,7 +247,7 @@ public record RecordDatabase(HotStore hot, ColdStore cold, StorageSettings setti
             DataDirectory directory, long head, StorageSettings settings, long poolBytes) throws IOException {
         try (var resources = new ResourceScope()) {
             RingLog log = resources.add(openLog(directory, head, settings));
-            var hot = new HotStore(log, resources.add(new PagePool(poolBytes)), settings.getLogBytes());
+            var hot = new HotStore(log, resources.add(new PagePool(poolBytes)), settings);
             // In a virtual machine, the page faults take as long as the rest of the replay.
             long residentBytes = Math.min(poolBytes, Files.size(directory.getLogFile()));
             CompletableFuture<?> population =
