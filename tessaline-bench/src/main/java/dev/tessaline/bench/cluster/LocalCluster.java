@@ -113,6 +113,15 @@ public final class LocalCluster implements AutoCloseable {
         return node;
     }
 
+    /** Defines a proxy in {@code rack} without starting it. It takes only the flags of {@link NodeProcess#setOption}. */
+    public NodeProcess addProxy(String rack) throws IOException, InterruptedException {
+        int index = allNodes.size();
+        NodeProcess proxy = new NodeProcess("p" + (index + 1), rack, hosts.createHost(index), settings, this::getSeeds);
+        proxy.setProxyRole();
+        allNodes.add(proxy);
+        return proxy;
+    }
+
     /** Defines a process with the name of {@code original} on another host and directory. It is not a member. */
     public NodeProcess addClone(NodeProcess original) throws IOException, InterruptedException {
         Path directory = Files.createDirectories(getDirectory().resolve("clone"));

@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 
-/** One node of a {@link LocalCluster}, across its restarts. Confined to the thread that controls the cluster. */
+/** One node or proxy of a {@link LocalCluster}, across its restarts. Confined to the thread that controls the cluster. */
 public final class NodeProcess {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
 
@@ -30,6 +30,7 @@ public final class NodeProcess {
     private final Supplier<List<NodeAddress>> seeds;
     private final Map<String, String> options = new LinkedHashMap<>();
     private volatile @Nullable Process process;
+    private boolean proxy;
     private boolean exitExpected = true;
     private String launcher;
 
@@ -48,6 +49,10 @@ public final class NodeProcess {
         this.settings = settings;
         this.seeds = seeds;
         this.launcher = settings.launcher();
+    }
+
+    void setProxyRole() {
+        proxy = true;
     }
 
     public String getName() {
@@ -208,16 +213,20 @@ public final class NodeProcess {
 
     private List<String> buildStartCommand() {
         List<String> command = new ArrayList<>(host.commandPrefix());
-        Collections.addAll(command, launcher, "start", "--rack", rack);
-        Collections.addAll(command, "--data-dir", getDataDirectory().toString(), "--memory", settings.memory());
+        Collections.addAll(command, launcher, proxy ? "proxy" : "start", "--rack", rack);
+        if (!proxy) {
+            Collections.addAll(command, "--data-dir", getDataDirectory().toString(), "--memory", settings.memory());
+        }
         Collections.addAll(command, "--port", Integer.toString(getAddress().port()));
         Map<String, String> allOptions = new LinkedHashMap<>(options);
         allOptions.putIfAbsent("--name", name);
         allOptions.putIfAbsent(
                 "--seeds", seeds.get().stream().map(NodeAddress::toString).collect(Collectors.joining(",")));
         allOptions.forEach((flag, value) -> Collections.addAll(command, flag, value));
-        command.addAll(host.startArguments());
-        command.addAll(settings.startArguments());
+        if (!proxy) {
+            command.addAll(host.startArguments());
+            command.addAll(settings.startArguments());
+        }
         return command;
     }
 

@@ -87,6 +87,48 @@ class SecurityIT {
         }
     }
 
+    @Test
+    void aProxyNeedsTheProxySecretAndTheAuthorityOfTheNodes() throws Exception {
+        X509Bundle authority = createAuthority();
+        Path authorityFile = writeFile("authority.pem", authority.getCertificatePEM());
+        ClusterSettings settings = ClusterSettings.createSmall(directory)
+                .withStartArguments(
+                        "--config=" + writeConfigFile(authority, authorityFile),
+                        "--proxy-secret-file=" + writeFile("proxy", "old\nproxy"));
+        try (LocalCluster cluster = startBlankNodes(settings)) {
+            NodeProcess node = cluster.getNode(0);
+            String tls = "--tls-ca-file=" + authorityFile;
+            runTessaline("init", "--expect=3", formatHostFlag(node), tls, "--admin-password=admin")
+                    .assertSuccess();
+            NodeProcess wrongSecret = startProxy(cluster, "secret", authorityFile);
+            NodeProcess wrongAuthority = startProxy(
+                    cluster, "proxy", writeFile("other.pem", createAuthority().getCertificatePEM()));
+            NodeProcess proxy = startProxy(cluster, "proxy", authorityFile);
+            proxy.waitUntilReady(TIMEOUT);
+
+            runTessaline("set", "key", "value", formatHostFlag(proxy)).assertFailure(1, "NOAUTH");
+            runTessaline("set", "key", "value", formatHostFlag(proxy), "--password=local")
+                    .assertSuccess();
+            assertThat(runTessaline("get", "key", formatHostFlag(node), tls, "--password=client")
+                            .assertSuccess())
+                    .isEqualTo("value");
+            for (NodeProcess refused : List.of(wrongSecret, wrongAuthority)) {
+                runTessaline("get", "key", formatHostFlag(refused), "--password=local")
+                        .assertFailure(1, "NOTREADY");
+            }
+        }
+    }
+
+    private NodeProcess startProxy(LocalCluster cluster, String secrets, Path authorityFile) throws Exception {
+        NodeProcess proxy = cluster.addProxy("r1");
+        proxy.setOption(
+                "--proxy-secret-file", writeFile(proxy + ".secret", secrets).toString());
+        proxy.setOption("--peer-tls-ca-file", authorityFile.toString());
+        proxy.setOption("--password", "local");
+        proxy.start();
+        return proxy;
+    }
+
     /** The procedures of docs/security.md. Each node loads its files at another time, as their polls are not aligned. */
     @Test
     void everyCredentialRotatesUnderLoad() throws Exception {

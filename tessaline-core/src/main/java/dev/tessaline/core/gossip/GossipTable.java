@@ -37,6 +37,13 @@ public final class GossipTable {
         return merge(GossipEntry.of(member));
     }
 
+    /** Returns whether {@code member} replaces {@code other}, a state of the same node, in every table. */
+    public static boolean isNewer(Member member, Member other) {
+        return GossipEntry.of(member)
+                .createDigest()
+                .isNewerThan(GossipEntry.of(other).createDigest());
+    }
+
     static void checkBucketCount(int bucketCount) {
         if (Integer.bitCount(bucketCount) != 1 || bucketCount > MAX_BUCKET_COUNT) {
             throw new IllegalArgumentException(

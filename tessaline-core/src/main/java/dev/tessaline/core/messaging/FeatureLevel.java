@@ -31,6 +31,9 @@ public enum FeatureLevel implements Encodable {
     /** The lowest level at which a process of this release is a member. It opens directories of lower levels too. */
     public static final FeatureLevel OLDEST_SERVED = LEVEL_4;
 
+    /** The lowest level at which a proxy serves. */
+    public static final FeatureLevel OLDEST_FOR_PROXIES = LEVEL_5;
+
     /** What an operator does with a cluster below {@link #OLDEST_SERVED}. */
     public static final String OLD_CLUSTER_REMEDY =
             "upgrade every member to 0.6.0 first, or stop all nodes and then start them with this release";

@@ -1,6 +1,7 @@
 package dev.tessaline.core.messaging;
 
 import dev.tessaline.core.ring.NodeId;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 
@@ -11,6 +12,8 @@ public final class LocalProcess {
     private final FeatureLevel supportedLevel;
     private volatile ProcessStamp identity;
     private volatile FeatureLevel featureLevel;
+    private volatile boolean proxy;
+    private volatile OptionalInt proxyRack = OptionalInt.empty();
     private volatile OptionalLong level5StartMicros = OptionalLong.empty();
 
     public LocalProcess(long processId, LongSupplier durablePosition) {
@@ -29,6 +32,27 @@ public final class LocalProcess {
     /** Sets what messages say of this process. {@code generation} must be durable, or a restart could reuse it. */
     public void setIdentity(long clusterId, NodeId nodeId, long generation) {
         identity = new ProcessStamp(clusterId, nodeId, processId, generation, 0);
+    }
+
+    /** Makes this process a proxy, which is no member. It must precede every message. */
+    public void setProxyRole() {
+        proxy = true;
+        if (supportedLevel.isAtLeast(FeatureLevel.OLDEST_FOR_PROXIES)) {
+            featureLevel = FeatureLevel.OLDEST_FOR_PROXIES;
+        }
+    }
+
+    public boolean isProxy() {
+        return proxy;
+    }
+
+    public void setProxyRack(int rack) {
+        proxyRack = OptionalInt.of(rack);
+    }
+
+    /** Returns the index of a proxy's rack. It is empty for a node, and for a proxy outside the racks. */
+    public OptionalInt getProxyRack() {
+        return proxyRack;
     }
 
     public long getProcessId() {

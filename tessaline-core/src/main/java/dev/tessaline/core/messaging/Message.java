@@ -6,7 +6,7 @@ import dev.tessaline.core.wire.Encodable;
 public interface Message extends Encodable {
     /**
      * Returns the byte that selects the receiver's handler. Packages use these values: messaging 0, node 1-15, gossip
-     * 16-31, liveness 32, time 33, ownership 48-79, replication 80-111, and repair 112-143.
+     * 16-31, liveness 32, time 33, ownership 48-79, replication 80-111, repair 112-143, and proxy 180-189.
      */
     int getType();
 }

@@ -2,9 +2,11 @@ package dev.tessaline.core.messaging;
 
 import dev.tessaline.core.wire.WireFormatException;
 import dev.tessaline.core.wire.WireReader;
+import java.util.BitSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Routes the messages that one event loop receives, and drops those of other clusters. Confined to that loop. */
@@ -16,6 +18,15 @@ public final class MessageDispatcher {
     private static final int RESERVE_TYPE = 14;
 
     private static final int RESERVE_FOR_LEVEL_4_TYPE = 13;
+
+    /** A proxy's first request, from which it learns its cluster. */
+    private static final int GET_VIEW_TYPE = 180;
+
+    /** What a proxy may send at any feature level: requests for the view and the time, and its key rates. */
+    private static final BitSet PROXY_CONTROL_TYPES = createTypeSet(GET_VIEW_TYPE, 181, 182);
+
+    /** What a proxy may send once its level is active here: scans, queries, stores and forwarded proposals. */
+    private static final BitSet PROXY_DATA_TYPES = createTypeSet(82, 85, 86, 88, 90);
 
     private final @Nullable Handler[] handlers = new Handler[256];
     private final LocalProcess localProcess;
@@ -72,13 +83,13 @@ public final class MessageDispatcher {
 
     /** Reports the origin of a datagram or frame. The transport calls this once before it dispatches the contents. */
     public void reportSender(Sender sender) {
-        if (isInCluster(sender)) {
+        if (isInCluster(sender) && !sender.isProxy()) {
             senderListener.accept(sender);
         }
     }
 
     /**
-     * Delivers one message, or drops it if its type has no handler yet or its sender is outside the cluster.
+     * Delivers one message, or drops it if its type has no handler yet or its sender may not send it.
      *
      * @throws WireFormatException if {@code payload} is malformed
      */
@@ -101,10 +112,31 @@ public final class MessageDispatcher {
     }
 
     boolean isAccepted(Sender sender, int type) {
+        if (sender.isProxy()) {
+            return isAcceptedFromProxy(sender, type);
+        }
         return type <= LAST_DISCOVERY_TYPE
+                || type == GET_VIEW_TYPE
                 || type == RESERVE_TYPE
                 || type == RESERVE_FOR_LEVEL_4_TYPE
                 || isInCluster(sender);
+    }
+
+    /** A proxy never raises the level, so a message in a format that is not active here is dropped. */
+    private boolean isAcceptedFromProxy(Sender sender, int type) {
+        if (!isInCluster(sender)) {
+            return type == GET_VIEW_TYPE;
+        }
+        return PROXY_CONTROL_TYPES.get(type)
+                || (PROXY_DATA_TYPES.get(type)
+                        && localProcess.isActive(FeatureLevel.OLDEST_FOR_PROXIES)
+                        && localProcess.isActive(sender.getFeatureLevel()));
+    }
+
+    private static BitSet createTypeSet(int... types) {
+        BitSet set = new BitSet();
+        IntStream.of(types).forEach(set::set);
+        return set;
     }
 
     private boolean isMemberAtHigherLevel(Sender sender) {

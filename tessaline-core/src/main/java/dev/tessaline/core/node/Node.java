@@ -17,6 +17,7 @@ import dev.tessaline.core.node.identity.PeerProgressTable;
 import dev.tessaline.core.node.lifecycle.FeatureLevelTracker;
 import dev.tessaline.core.node.lifecycle.NodeLifecycle;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
+import dev.tessaline.core.proxy.ProxyService;
 import dev.tessaline.core.readiness.Readiness;
 import dev.tessaline.core.replication.Coordinator;
 import dev.tessaline.core.replication.context.RequestHealth;
@@ -39,6 +40,7 @@ public final class Node {
     private final NodeLifecycle lifecycle;
     private final NodeAdmin admin;
     private final HealthMonitor healthMonitor;
+    private final ProxyService proxies;
 
     public Node(
             NodeSettings settings,
@@ -67,6 +69,15 @@ public final class Node {
                 callback -> getAdmin().getStatus(callback));
         admin = new NodeAdmin(context, lifecycle, services);
         healthMonitor = new HealthMonitor(context, services, admin, control.store());
+        proxies = new ProxyService(
+                control.environment(),
+                rpc,
+                localProcess,
+                services.getMembership(),
+                new ProxyService.Source(
+                        () -> lifecycle.isStarted() ? lifecycle.getCluster() : null,
+                        settings.protocol().replication().maxEventTimeLead(),
+                        healthMonitor::getClusterKeyCount));
     }
 
     public void start() {
@@ -109,6 +120,10 @@ public final class Node {
 
     public HealingService getHealing() {
         return services.getHealing();
+    }
+
+    public ProxyService getProxyService() {
+        return proxies;
     }
 
     public NodeAdmin getAdmin() {

@@ -3,7 +3,7 @@ package dev.tessaline.core.replication;
 import dev.tessaline.core.messaging.MessageDispatcher;
 import dev.tessaline.core.messaging.Transport;
 import dev.tessaline.core.replication.context.ReplicationContext;
-import dev.tessaline.core.replication.replica.Replica;
+import dev.tessaline.core.replication.replica.LocalReplica;
 import dev.tessaline.core.replication.round.RoundTable;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Environment;
@@ -40,7 +40,7 @@ public final class Coordinator implements KeyValueService {
             Environment environment,
             Transport transport,
             MessageDispatcher dispatcher,
-            Replica localReplica,
+            LocalReplica localReplica,
             UpdateCodec updateCodec) {
         long timeoutNanos = context.settings().requestTimeout().toNanos();
         storeNanos = timeoutNanos / STORE_TIME_DIVISOR;

@@ -21,7 +21,7 @@ public record SlotReport(int share, List<Integer> missingBounds) implements Enco
     /** Keeps a gossip entry within one datagram. */
     public static final int MAX_RUN_COUNT = 80;
 
-    private static final SlotReport SERVING = new SlotReport(FULL_SHARE, List.of());
+    public static final SlotReport SERVING = new SlotReport(FULL_SHARE, List.of());
     private static final SlotReport JOINING = of(0, RangeSet.ALL);
 
     public SlotReport {

@@ -7,19 +7,15 @@ import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
-import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.MetadataStore;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,21 +26,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A routine round reads one node per rack, so traffic does not grow with the cluster. The first estimate and every large
  * step need a full round of several nodes per rack, and the replies of most of those that are UP, so that single wrong clocks in
  * different racks cannot combine.
- *
- * <p>The monotonic clock stops while a machine is suspended, which looks like a jump of the wall clock. So after a jump the
- * old time is neither used nor passed on until the round that the jump triggers has confirmed it. A pause that stops both
- * clocks shows only in the time that peers advertise, which triggers a round in the same way. So does a jump of both clocks
- * ahead, and a large one also makes the last round look outdated.
  */
-public final class ClusterTimeService implements ClusterClock {
-    private static final Duration ROUND_INTERVAL = Duration.ofSeconds(1);
+public final class ClusterTimeService extends PolledClock {
 
     private static final int FULL_ROUND_NODES_PER_RACK = 5;
-    private static final long TOLERANCE_MICROS = TOLERANCE.toNanos() / 1000;
-
-    /** Exceeds the time from the start of one round to the end of the next, even if no peer answers. */
-    private static final long MAX_ROUND_AGE_MICROS = 6_000_000;
-
     private final Environment environment;
     private final Clock clock;
     private final Rpc rpc;
@@ -53,34 +38,7 @@ public final class ClusterTimeService implements ClusterClock {
     private final RememberedTime rememberedTime;
     private final BootClockCheck bootClockCheck;
 
-    /** True while a round is running or has been requested, and before the start. */
-    private final AtomicBoolean roundPending = new AtomicBoolean(true);
-
-    /** Spans the offsets that peers have advertised since the last round started, among those that differ from this node's. */
-    private final AtomicReference<@Nullable TimeBounds> peerOffsets = new AtomicReference<>();
-
     private final Map<Integer, List<Member>> candidatesByRack = new HashMap<>();
-    private Cancellable roundTimer = () -> {};
-    private volatile State state = new State(TimeEstimate.NONE, 0, null);
-
-    /** The monotonic time at which the last finished round started, whatever its result. */
-    private volatile long lastRoundMicros;
-
-    /** Like {@link #lastRoundMicros}, but the end of a round without an exact result, which takes longer than the tolerance. */
-    private volatile long lastCheckMicros;
-
-    /** An estimate, and the offsets of the local wall clock and of the peers when its round started. */
-    private record State(
-            TimeEstimate estimate,
-            long wallOffsetMicros,
-            @Nullable TimeBounds peerOffsets) {
-        /** Returns the estimate, or none if the wall clock, whose offset is now {@code presentOffsetMicros}, has jumped since. */
-        TimeEstimate getValidEstimate(long presentOffsetMicros) {
-            return Math.abs(presentOffsetMicros - wallOffsetMicros) <= MAX_ROUTINE_STEP_MICROS
-                    ? estimate
-                    : TimeEstimate.NONE;
-        }
-    }
 
     public ClusterTimeService(
             Environment environment,
@@ -89,6 +47,7 @@ public final class ClusterTimeService implements ClusterClock {
             ClusterView cluster,
             MetadataStore metadata,
             LocalHealth health) {
+        super(environment);
         this.environment = environment;
         this.clock = environment.clock();
         this.rpc = rpc;
@@ -98,6 +57,7 @@ public final class ClusterTimeService implements ClusterClock {
         this.bootClockCheck = new BootClockCheck(environment, rpc, cluster, metadata);
         new ClockMonitor(this::getWallClockError).register(environment.metrics(), health);
         rpc.register(ClockReading.READ_CLOCKS, (_, _, reply) -> reply.accept(readClocks()));
+        rpc.register(FollowerClock.GET_TIME, (_, _, reply) -> reply.accept(getTime()));
     }
 
     /** Starts the rounds. The cluster view must hold the local member. */
@@ -111,56 +71,13 @@ public final class ClusterTimeService implements ClusterClock {
     }
 
     @Override
-    public TimeBounds getTime() {
-        long monotonicMicros = getMonotonicMicros();
-        TimeBounds offsets = state.getValidEstimate(clock.getWallTimeMicros() - monotonicMicros)
-                .bounds();
-        if (offsets.isKnown() && monotonicMicros - lastRoundMicros <= MAX_ROUND_AGE_MICROS) {
-            return offsets.addMicros(monotonicMicros);
-        }
-        requestRound();
-        return TimeBounds.UNKNOWN;
-    }
-
-    @Override
-    public TimeBounds getRecentlyCheckedTime() {
-        long checkMicros = lastCheckMicros;
-        TimeBounds now = getTime();
-        if (getMonotonicMicros() - checkMicros <= TOLERANCE_MICROS) {
-            return now;
-        }
-        requestRound();
-        return TimeBounds.UNKNOWN;
-    }
-
-    @Override
-    public TimeBounds getTimeAfter(long peerTimeMillis) {
-        State checkedState = state;
-        TimeBounds now = getTime();
-        long peerTimeMicros = Math.clamp(peerTimeMillis, 0, TimeBounds.MAX_MICROS / 1000) * 1000;
-        if (peerTimeMillis == NO_PEER_TIME
-                || now.getDistanceMicros(TimeBounds.ofExact(peerTimeMicros)) <= TOLERANCE_MICROS) {
-            return now;
-        }
-        TimeBounds offset = TimeBounds.ofExact(peerTimeMicros - getMonotonicMicros());
-        peerOffsets.updateAndGet(offsets -> offsets == null ? offset : offsets.extendTo(offset));
-        // A round that started after such a time arrived has refuted it, so a wrong or slow peer delays requests once.
-        if (checkedState.peerOffsets != null
-                && checkedState.peerOffsets.getDistanceMicros(offset) <= TOLERANCE_MICROS) {
-            return now;
-        }
-        requestRound();
-        return TimeBounds.UNKNOWN;
-    }
-
-    @Override
     public long getAdvertisedTimeMillis() {
         TimeBounds now = getTime();
         return now.isKnown() ? now.getLatestMillis() : clock.getWallTimeMicros() / 1000;
     }
 
     private TimeBounds getWallClockError() {
-        TimeBounds offsets = state.estimate.bounds();
+        TimeBounds offsets = getLastEstimate().bounds();
         return offsets.isKnown() ? offsets.addMicros(getMonotonicMicros() - clock.getWallTimeMicros()) : offsets;
     }
 
@@ -173,15 +90,9 @@ public final class ClusterTimeService implements ClusterClock {
         }
     }
 
-    private void requestRound() {
-        if (roundPending.compareAndSet(false, true)) {
-            environment.loop().execute(this::startRound);
-        }
-    }
-
-    private void startRound() {
-        roundTimer.cancel();
-        new Update(getTime().isExact() ? 1 : FULL_ROUND_NODES_PER_RACK, peerOffsets.getAndSet(null)).start();
+    @Override
+    void runRound(@Nullable TimeBounds checkedPeerOffsets) {
+        new Update(getTime().isExact() ? 1 : FULL_ROUND_NODES_PER_RACK, checkedPeerOffsets).start();
     }
 
     /** Chooses random peers so that each rack has up to {@code nodesPerRack} nodes in the round, counting {@code local}. */
@@ -212,16 +123,12 @@ public final class ClusterTimeService implements ClusterClock {
         long monotonicMicros = getMonotonicMicros();
         long wallTimeMicros = clock.getWallTimeMicros();
         OptionalLong offsetMicros =
-                state.getValidEstimate(wallTimeMicros - monotonicMicros).offsetMicros();
+                getValidEstimate(wallTimeMicros - monotonicMicros).offsetMicros();
         return new ClockReading(
                 wallTimeMicros,
                 offsetMicros.isPresent() ? OptionalLong.of(monotonicMicros + offsetMicros.getAsLong()) : offsetMicros,
                 offsetMicros.isPresent() ? List.of() : rememberedTime.getTimesMicros(),
                 clock.getBootTimeMicros());
-    }
-
-    private long getMonotonicMicros() {
-        return clock.getTimeNanos() / 1000;
     }
 
     /** Runs one round and publishes its result. */
@@ -249,7 +156,7 @@ public final class ClusterTimeService implements ClusterClock {
 
         /** A first estimate does without most nodes of a rack only after the last attempt. */
         private boolean isSufficient(List<ClockSample> samples) {
-            TimeEstimate estimate = state.estimate.offsetMicros().isPresent()
+            TimeEstimate estimate = getLastEstimate().offsetMicros().isPresent()
                     ? computeEstimate(samples)
                     : computeMajorityEstimate(samples);
             return estimate.bounds().isExact();
@@ -263,20 +170,16 @@ public final class ClusterTimeService implements ClusterClock {
             TimeEstimate estimate = computeEstimate(samples);
             if (estimate.bounds().isKnown()) {
                 long stepMicros =
-                        estimate.bounds().extendTo(state.estimate.bounds()).getWidthMicros();
+                        estimate.bounds().extendTo(getLastEstimate().bounds()).getWidthMicros();
                 if (stepMicros > MAX_ROUTINE_STEP_MICROS && nodesPerRack < FULL_ROUND_NODES_PER_RACK) {
                     new Update(FULL_ROUND_NODES_PER_RACK, checkedPeerOffsets).start();
                     return;
                 }
-                logLargeStep(state.estimate.bounds(), estimate.bounds());
-                state = new State(estimate, wallOffsetMicros, checkedPeerOffsets);
+                logLargeStep(getLastEstimate().bounds(), estimate.bounds());
             }
-            lastRoundMicros = localSample.requestMicros();
-            lastCheckMicros = estimate.bounds().isExact() ? lastRoundMicros : getMonotonicMicros();
+            publishEstimate(estimate, localSample.requestMicros(), wallOffsetMicros, checkedPeerOffsets);
             saveOffsets(samples, estimate);
-            Duration delay = getTime().isExact() ? ROUND_INTERVAL : UNKNOWN_TIME_RETRY_DELAY;
-            roundTimer = environment.loop().schedule(delay, ClusterTimeService.this::requestRound);
-            roundPending.set(false);
+            finishRound();
         }
 
         private void saveOffsets(List<ClockSample> samples, TimeEstimate estimate) {
@@ -289,13 +192,13 @@ public final class ClusterTimeService implements ClusterClock {
         }
 
         private TimeEstimate computeEstimate(List<ClockSample> samples) {
-            TimeEstimate estimate = state.estimate.applySamples(samples, List.of());
-            if (state.estimate.isLargeStep(estimate, samples)) {
+            TimeEstimate estimate = getLastEstimate().applySamples(samples, List.of());
+            if (getLastEstimate().isLargeStep(estimate, samples)) {
                 estimate = computeMajorityEstimate(samples);
             }
             if (!estimate.bounds().isExact()) {
                 estimate = new TimeEstimate(
-                        state.getValidEstimate(wallOffsetMicros).offsetMicros(),
+                        getValidEstimate(wallOffsetMicros).offsetMicros(),
                         estimate.bounds(),
                         estimate.remainingRefinementCount());
             }
@@ -309,7 +212,7 @@ public final class ClusterTimeService implements ClusterClock {
                             && samples.stream()
                                     .noneMatch(sample -> sample.node().equals(peer.id())))
                     .toList();
-            return state.estimate.applySamples(samples, silentPeers);
+            return getLastEstimate().applySamples(samples, silentPeers);
         }
     }
 }

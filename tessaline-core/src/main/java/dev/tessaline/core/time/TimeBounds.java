@@ -1,9 +1,12 @@
 package dev.tessaline.core.time;
 
+import dev.tessaline.core.wire.Encodable;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
 import java.util.List;
 
 /** A closed interval that contains a time, or the difference between two clocks. */
-public record TimeBounds(long earliestMicros, long latestMicros) {
+public record TimeBounds(long earliestMicros, long latestMicros) implements Encodable {
     /** About 36,000 years, so that sums of a few values do not overflow. */
     static final long MAX_MICROS = 1L << 60;
 
@@ -11,6 +14,17 @@ public record TimeBounds(long earliestMicros, long latestMicros) {
 
     public static TimeBounds ofExact(long micros) {
         return new TimeBounds(micros, micros);
+    }
+
+    static TimeBounds decode(WireReader reader) {
+        long earliestMicros = Math.clamp(reader.readLong(), UNKNOWN.earliestMicros, UNKNOWN.latestMicros);
+        return new TimeBounds(earliestMicros, Math.clamp(reader.readLong(), earliestMicros, UNKNOWN.latestMicros));
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+        writer.writeLong(earliestMicros);
+        writer.writeLong(latestMicros);
     }
 
     /**

@@ -34,6 +34,7 @@ public final class Main {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             StartCommand.class,
+            ProxyCommand.class,
             InitCommand.class,
             StatusCommand.class,
             CheckStopCommand.class,
@@ -66,7 +67,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        if (arguments.length > 0 && arguments[0].equals("start")) {
+        if (arguments.length > 0 && (arguments[0].equals("start") || arguments[0].equals("proxy"))) {
             ProcessLog.install();
         }
         // The JVM would keep a record for 30 s and a failed lookup for 10 s, which hides a node's new address.

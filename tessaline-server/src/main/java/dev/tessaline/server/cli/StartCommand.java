@@ -18,11 +18,10 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "start", description = "Run one node in the foreground.")
 final class StartCommand implements Callable<Integer> {
-    @Option(
-            names = "--config",
-            paramLabel = "FILE",
-            description =
-                    "File of 'name = value' lines, where name is any flag below without its dashes. Flags take precedence.")
+    static final String CONFIG_DESCRIPTION =
+            "File of 'name = value' lines, where name is any flag below without its dashes. Flags take precedence.";
+
+    @Option(names = "--config", paramLabel = "FILE", description = CONFIG_DESCRIPTION)
     private @Nullable Path configFile;
 
     @Mixin

@@ -89,8 +89,8 @@ public final class ConfigFile {
     private static void validateSetting(Setting setting, CommandLine command) {
         if (command.getCommandSpec().findOption(setting.getFlag()) == null
                 || COMMAND_LINE_ONLY_FLAGS.contains(setting.getFlag())) {
-            throw new ConfigurationException("%s: unknown setting '%s'; `tessaline start --help` lists the settings"
-                    .formatted(setting.location(), setting.name()));
+            throw new ConfigurationException("%s: unknown setting '%s'; `tessaline %s --help` lists the settings"
+                    .formatted(setting.location(), setting.name(), command.getCommandName()));
         }
         if (setting.value().isEmpty()) {
             throw new ConfigurationException(

@@ -13,8 +13,8 @@ import java.util.stream.Stream;
  * The secrets of a cluster. Each list is empty if its secret is not configured, and has two values during a rotation. Both
  * are then accepted, and the first is sent.
  */
-public record Credentials(List<String> clusterSecrets, Passwords passwords) {
-    public static final Credentials NONE = new Credentials(List.of(), Passwords.NONE);
+public record Credentials(List<String> clusterSecrets, List<String> proxySecrets, Passwords passwords) {
+    public static final Credentials NONE = new Credentials(List.of(), List.of(), Passwords.NONE);
 
     private static final String ADMIN_PASSWORD_LABEL = "tessaline admin password";
 
@@ -30,11 +30,28 @@ public record Credentials(List<String> clusterSecrets, Passwords passwords) {
         }
     }
 
+    Credentials withProxySecrets(List<String> secrets) {
+        return new Credentials(clusterSecrets, secrets, passwords);
+    }
+
     /** Rejects the credentials of a node if one of them would grant the access of another. */
     void checkSeparation() {
         if (!passwords.client().isEmpty() && passwords.admin().isEmpty()) {
             throw new ConfigurationException("--password needs --admin-password or --cluster-secret, because"
                     + " administrative commands have a credential of their own");
+        }
+        if (!proxySecrets.isEmpty() && clusterSecrets.isEmpty()) {
+            throw new ConfigurationException(
+                    "--proxy-secret needs --cluster-secret, because a proxy could otherwise connect as a member");
+        }
+        checkDistinct();
+    }
+
+    /** Rejects the credentials of a node or a proxy if two of them are equal, or if one restricts nothing. */
+    void checkDistinct() {
+        if (Stream.of(clusterSecrets, passwords.admin(), passwords.client(), passwords.readOnly())
+                .anyMatch(others -> !Collections.disjoint(proxySecrets, others))) {
+            throw new ConfigurationException("--proxy-secret must differ from the passwords and from --cluster-secret");
         }
         if (!passwords.readOnly().isEmpty() && passwords.client().isEmpty()) {
             throw new ConfigurationException(

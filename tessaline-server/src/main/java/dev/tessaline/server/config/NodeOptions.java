@@ -20,7 +20,7 @@ public final class NodeOptions {
 
     private static final long MIN_MEMORY_BYTES = 64L << 20;
     private static final long MEMORY_BYTES_PER_DATA_LOOP = 256L << 20;
-    private static final int MAX_DATA_LOOP_COUNT = 64;
+    static final int MAX_DATA_LOOP_COUNT = 64;
     private static final int DEFAULT_WARM_UP_MILLIS = 30_000;
     private static final int MAX_WARM_UP_MILLIS = 600_000;
 
@@ -113,6 +113,9 @@ public final class NodeOptions {
     private final CredentialOptions credentialOptions = new CredentialOptions();
 
     @Mixin
+    private final ProxySecretOptions proxySecretOptions = new ProxySecretOptions();
+
+    @Mixin
     private final TlsOptions tlsOptions = new TlsOptions();
 
     @Mixin
@@ -141,20 +144,15 @@ public final class NodeOptions {
         if (memoryBytes < MIN_MEMORY_BYTES) {
             throw new ConfigurationException("--memory must be at least 64m, got %d bytes".formatted(memoryBytes));
         }
-        try {
-            Member.checkName("--name", getName());
-            Member.checkName("--rack", getRack());
-            if (replacedName != null) {
-                Member.checkName("--replace", replacedName);
-            }
-            if (clusterName != null) {
-                Member.checkName("--cluster-name", clusterName);
-            }
-        } catch (IllegalArgumentException failure) {
-            throw new ConfigurationException(String.valueOf(failure.getMessage()), failure);
-        }
+        checkName("--name", getName());
+        checkName("--rack", getRack());
+        checkName("--replace", replacedName);
+        checkName("--cluster-name", clusterName);
         requireSetting("data-dir", dataDirectory);
-        credentials = new Reloadable<>("the secrets", credentialOptions.getFiles(), () -> loadCredentials(environment));
+        credentials = new Reloadable<>(
+                "the secrets",
+                proxySecretOptions.addFile(credentialOptions.getFiles()),
+                () -> loadCredentials(environment));
     }
 
     /** Rejects {@code value} of {@code flag} unless it is in [{@code minimum}, {@code maximum}]. */
@@ -165,7 +163,9 @@ public final class NodeOptions {
     }
 
     private Credentials loadCredentials(Map<String, String> environment) {
-        Credentials loaded = credentialOptions.loadCredentials(environment);
+        Credentials loaded = credentialOptions
+                .loadCredentials(environment)
+                .withProxySecrets(proxySecretOptions.loadSecrets(environment));
         if ((loaded.clusterSecrets().isEmpty() || loaded.passwords().client().isEmpty()) && isOnSharedNetwork()) {
             throw new ConfigurationException("--listen "
                     + addressOptions.getLocalAddress().host() + " is not a loopback address, so it needs a cluster"
@@ -175,7 +175,18 @@ public final class NodeOptions {
         return loaded;
     }
 
-    private static <T> T requireSetting(String settingName, @Nullable T value) {
+    /** Rejects {@code value} of {@code flag} unless it is null or a valid name. */
+    static void checkName(String flag, @Nullable String value) {
+        try {
+            if (value != null) {
+                Member.checkName(flag, value);
+            }
+        } catch (IllegalArgumentException failure) {
+            throw new ConfigurationException(String.valueOf(failure.getMessage()), failure);
+        }
+    }
+
+    static <T> T requireSetting(String settingName, @Nullable T value) {
         if (value == null || value.toString().isEmpty()) {
             throw new ConfigurationException("--%s is required, as a flag or as '%s = ...' in the config file"
                     .formatted(settingName, settingName));

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Objects;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -26,7 +27,7 @@ public final class TlsOptions {
     @Option(
             names = "--peer-tls-cert-file",
             paramLabel = "FILE",
-            description = "Certificate chain; peer connections then use mutual TLS.")
+            description = "Certificate chain; connections between nodes then use mutual TLS. Not for a proxy.")
     private @Nullable Path peerCertificateFile;
 
     @Option(names = "--peer-tls-key-file", paramLabel = "FILE", description = "Private key of --peer-tls-cert-file.")
@@ -62,6 +63,30 @@ public final class TlsOptions {
                     new Reloadable<@Nullable Tls>("the peer certificates", getPeerFiles(), this::createPeerContexts);
         }
         return peerContexts;
+    }
+
+    /** Like {@link #getPeerContexts}, for a proxy. It verifies the nodes' certificates, and has none for them. */
+    Reloadable<@Nullable Tls> createProxyContexts() {
+        if (peerCertificateFile != null || peerKeyFile != null) {
+            throw new ConfigurationException(
+                    "a proxy takes only --peer-tls-ca-file, because a peer certificate and its key identify a member");
+        }
+        return new Reloadable<@Nullable Tls>("the peer certificates", getPeerFiles(), this::createVerifyingContext);
+    }
+
+    private @Nullable Tls createVerifyingContext() {
+        if (peerAuthorityFile == null) {
+            return null;
+        }
+        try {
+            SslContext context = SslContextBuilder.forClient()
+                    .trustManager(PemFiles.readCertificates("--peer-tls-ca-file", peerAuthorityFile))
+                    .endpointIdentificationAlgorithm(null)
+                    .build();
+            return new Tls(null, context, null);
+        } catch (SSLException | IllegalArgumentException failure) {
+            throw createLoadFailure("--peer-tls-ca-file " + peerAuthorityFile, failure);
+        }
     }
 
     public List<Path> getClientPortFiles() {
@@ -117,9 +142,10 @@ public final class TlsOptions {
                             .keyManager(key, chain)
                             .trustManager(authorities)
                             .endpointIdentificationAlgorithm(null)
-                            .build());
+                            .build(),
+                    SslContextBuilder.forServer(key, chain).build());
             TlsSelfTest.verifyHandshake(
-                    contexts.serverContext(),
+                    Objects.requireNonNull(contexts.serverContext()),
                     contexts.clientContext(),
                     "--peer-tls-key-file %s must be the key of --peer-tls-cert-file %s, which must be valid and signed by --peer-tls-ca-file %s"
                             .formatted(peerKeyFile, peerCertificateFile, peerAuthorityFile));

@@ -6,33 +6,17 @@ import dev.tessaline.core.node.context.ProtocolSettings;
 import dev.tessaline.core.ownership.settings.OwnershipSettings;
 import dev.tessaline.core.repair.settings.RepairSettings;
 import dev.tessaline.core.replication.context.ReplicationSettings;
-import dev.tessaline.core.runtime.EventLog;
-import dev.tessaline.server.resp.session.RespSettings;
-import dev.tessaline.server.transport.DescriptorLimits;
 import java.time.Duration;
-import java.util.function.Supplier;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The limits and timing of a node, and the component settings that follow from them. */
 public final class TuningOptions {
-    private static final int MIN_REQUEST_TIMEOUT_MILLIS = 50;
-    private static final int MAX_REQUEST_TIMEOUT_MILLIS = 20_000;
     private static final int MAX_PAUSE_ALLOWANCE_MILLIS = 600_000;
     private static final long MAX_EVENT_TIME_LEAD_MILLIS = Duration.ofDays(365).toMillis();
 
-    @Option(
-            names = "--max-clients",
-            paramLabel = "COUNT",
-            description = "Limit on client connections. Default: ${DEFAULT-VALUE}.")
-    private int maxClientCount = RespSettings.DEFAULT.maxConnections();
-
-    @Option(
-            names = "--request-timeout-ms",
-            paramLabel = "MILLIS",
-            description = "Time after which a request without a majority fails. Default: ${DEFAULT-VALUE}.")
-    private long requestTimeoutMillis =
-            ReplicationSettings.DEFAULT.requestTimeout().toMillis();
+    @Mixin
+    private final RequestOptions requestOptions = new RequestOptions();
 
     @Option(
             names = "--pause-allowance-ms",
@@ -65,12 +49,14 @@ public final class TuningOptions {
         return restartOptions;
     }
 
+    public RequestOptions getRequestOptions() {
+        return requestOptions;
+    }
+
     void validateSettings() {
         restartOptions.validateSettings();
         healingOptions.validateSettings();
-        NodeOptions.checkRange("--max-clients", maxClientCount, 1, Integer.MAX_VALUE);
-        NodeOptions.checkRange(
-                "--request-timeout-ms", requestTimeoutMillis, MIN_REQUEST_TIMEOUT_MILLIS, MAX_REQUEST_TIMEOUT_MILLIS);
+        requestOptions.validateSettings();
         NodeOptions.checkRange("--pause-allowance-ms", pauseAllowanceMillis, 0, MAX_PAUSE_ALLOWANCE_MILLIS);
         NodeOptions.checkRange("--max-event-time-lead-ms", maxEventTimeLeadMillis, 0, MAX_EVENT_TIME_LEAD_MILLIS);
         NodeOptions.checkRange("--stream-rate", streamBytesPerSecond, 1, Long.MAX_VALUE);
@@ -86,28 +72,9 @@ public final class TuningOptions {
                         MembershipSettings.DEFAULT.gossip(), liveness, MembershipSettings.DEFAULT.tokenMapUpdater()),
                 OwnershipSettings.DEFAULT.withDiskTrust(restartOptions.getDiskTrust()),
                 ReplicationSettings.DEFAULT
-                        .withRequestTimeout(Duration.ofMillis(requestTimeoutMillis))
+                        .withRequestTimeout(requestOptions.getRequestTimeout())
                         .withMaxEventTimeLead(Duration.ofMillis(maxEventTimeLeadMillis)),
                 RepairSettings.DEFAULT.fitToMemory(memoryBytes).withStreamingRate(streamBytesPerSecond),
                 healingOptions.createSettings());
-    }
-
-    public RespSettings createRespSettings(Supplier<Credentials> credentials, long heapBytes, EventLog log) {
-        DescriptorLimits limits = DescriptorLimits.ofProcess();
-        int clientCount = Math.min(maxClientCount, limits.getMaxClientCount());
-        if (clientCount < maxClientCount) {
-            log.warn(
-                    "the limit of %d open files allows %d clients, not --max-clients %d; raise it (ulimit -n) to at least %d"
-                            .formatted(
-                                    limits.descriptorCount(),
-                                    clientCount,
-                                    maxClientCount,
-                                    DescriptorLimits.getRequiredDescriptorCount(maxClientCount)));
-        }
-        return new RespSettings(
-                () -> credentials.get().passwords(),
-                clientCount,
-                heapBytes / 4,
-                Duration.ofMillis(requestTimeoutMillis));
     }
 }

@@ -27,6 +27,7 @@ public final class RecentActivity {
     private final PrometheusMetrics metrics;
     private final Clock clock;
     private final Deque<Sample> samples = new ArrayDeque<>();
+    private boolean hasStorage;
     private long diskStalledMillis;
     private volatile long requestCount;
 
@@ -47,6 +48,13 @@ public final class RecentActivity {
     }
 
     public void start(EventLoop controlLoop, LocalHealth health) {
+        hasStorage = true;
+        startWithoutStorage(controlLoop, health);
+        addStorageMeasures(health);
+    }
+
+    /** Starts in a proxy, which has only the metrics of its clients and its process. */
+    public void startWithoutStorage(EventLoop controlLoop, LocalHealth health) {
         samples.add(takeSample());
         addMeasures(health);
         controlLoop.scheduleRepeatedly(SAMPLE_INTERVAL, this::addSample);
@@ -70,8 +78,12 @@ public final class RecentActivity {
         health.addMeasure(Measure.QUORUM_FAILURE_COUNT, () -> computeIncrease(Sample::quorumFailureCount));
         health.addMeasure(Measure.OVERLOAD_REFUSAL_COUNT, () -> computeIncrease(Sample::overloadRefusalCount));
         health.setRequestLatencies(() -> computeHistogram(sample -> sample.reads.add(sample.writes)));
-        health.addOptionalMeasure(Measure.SYNC_MICROS, this::estimateSyncMicros);
+
         health.addMeasure(Measure.PAUSED_PERMILLE, this::computePausedPermille);
+    }
+
+    private void addStorageMeasures(LocalHealth health) {
+        health.addOptionalMeasure(Measure.SYNC_MICROS, this::estimateSyncMicros);
         health.addMeasure(Measure.DISK_FREE_BYTES, () -> (long) metrics.readValue("disk_free_bytes"));
         health.addMeasure(Measure.DISK_SIZE_BYTES, () -> (long) metrics.readValue("disk_size_bytes"));
         health.addMeasure(Measure.STORED_BYTES, () ->
@@ -86,8 +98,8 @@ public final class RecentActivity {
                 metrics.readHistogram("client_request_seconds", "kind", "write"),
                 countErrors("NOQUORUM") + countErrors("UNCERTAIN"),
                 countErrors("OVERLOADED"),
-                metrics.readHistogram("storage_sync_seconds"),
-                metrics.readValue("storage_queued_bytes") > 0);
+                hasStorage ? metrics.readHistogram("storage_sync_seconds") : LatencyHistogram.EMPTY,
+                hasStorage && metrics.readValue("storage_queued_bytes") > 0);
     }
 
     private long countErrors(String code) {

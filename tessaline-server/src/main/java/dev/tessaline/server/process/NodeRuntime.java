@@ -131,7 +131,9 @@ final class NodeRuntime {
         node.getHealth().addCheck(warmUp::findProblem);
         network.setClusterView(node.getClusterView());
         respServer = new RespServer(
-                options.getTuningOptions().createRespSettings(options.getCredentials(), heapBytes, log),
+                options.getTuningOptions()
+                        .getRequestOptions()
+                        .createRespSettings(options.getCredentials(), heapBytes, log),
                 loops,
                 clock,
                 node.getClusterClock(),
@@ -223,6 +225,7 @@ final class NodeRuntime {
         return new PeerNetworkSettings(
                 getListenAddress(options.getAddressOptions().getLocalAddress().getPeerPort()),
                 () -> options.getCredentials().get().clusterSecrets(),
+                () -> options.getCredentials().get().proxySecrets(),
                 peerTls,
                 heapBytes / 6,
                 Math.max(MIN_LARGE_FRAME_LIMIT_BYTES, heapBytes / 16));

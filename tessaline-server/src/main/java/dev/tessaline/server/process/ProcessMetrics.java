@@ -52,14 +52,19 @@ final class ProcessMetrics {
                         / 1e3);
     }
 
-    static void registerGauges(Metrics metrics, Path dataDirectory) {
+    static void registerGauges(Metrics metrics) {
         Runtime runtime = Runtime.getRuntime();
-        File directory = DataDirectory.getRecordsDirectory(dataDirectory).toFile();
+
         double startTimeSeconds = System.currentTimeMillis() / 1e3;
-        metrics.registerGauge("start_time_seconds", "Unix time at which the node started.", () -> startTimeSeconds);
+        metrics.registerGauge("start_time_seconds", "Unix time at which the process started.", () -> startTimeSeconds);
         metrics.registerGauge("heap_used_bytes", "Java heap in use, garbage included.", () ->
                 (double) (runtime.totalMemory() - runtime.freeMemory()));
         metrics.registerGauge("heap_max_bytes", "Limit of the Java heap.", runtime::maxMemory);
+    }
+
+    static void registerGauges(Metrics metrics, Path dataDirectory) {
+        registerGauges(metrics);
+        File directory = DataDirectory.getRecordsDirectory(dataDirectory).toFile();
         metrics.registerGauge(
                 "disk_free_bytes", "Usable space on the file system of the records.", directory::getUsableSpace);
         metrics.registerGauge("disk_size_bytes", "Size of the file system of the records.", directory::getTotalSpace);

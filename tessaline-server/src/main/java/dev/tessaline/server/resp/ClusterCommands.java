@@ -5,6 +5,7 @@ import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.server.resp.connection.Command;
 import dev.tessaline.server.resp.connection.Request;
 import dev.tessaline.server.resp.connection.ServerState;
+import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.slots.ClusterTopology;
 import dev.tessaline.server.resp.slots.SlotHints;
@@ -38,7 +39,11 @@ final class ClusterCommands {
 
     private Command defineQuery(String name, Function<ClusterTopology, Reply> query) {
         return new Command(name, 2, request -> {
-            SlotHints hints = server.getBackend().slotHints();
+            SlotHints hints = server.isProxy() ? null : server.getBackend().slotHints();
+            if (hints == null) {
+                // Libraries recognize this message of Redis.
+                throw new CommandException("ERR This instance has cluster support disabled");
+            }
             request.getConnection().suspendDispatchUntilComplete(request);
             EventLoop dataLoop = request.getConnection().getLoop();
             server.getControlLoop().execute(() -> {

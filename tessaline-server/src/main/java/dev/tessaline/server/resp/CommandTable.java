@@ -54,7 +54,7 @@ final class CommandTable implements CommandDispatcher {
                 });
         Stream.of(
                         new ServerCommands(server, adminHandler, statistics).getCommands(),
-                        new ConnectionCommands(server.getAuthenticator())
+                        new ConnectionCommands(server.getAuthenticator(), server.getRedisMode())
                                 .getCommands(new ClientAdminCommands(server).getSubcommands()),
                         new SlowLogCommands(server.getSlowLog().getLog()).getCommands(),
                         new TopKeysCommand(server).getCommands(),

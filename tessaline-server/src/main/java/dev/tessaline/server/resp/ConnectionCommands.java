@@ -20,9 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class ConnectionCommands {
     private static final Reply PONG = Reply.ofStatus("PONG");
 
+    private final String redisMode;
     private final Authenticator credentials;
 
-    ConnectionCommands(Authenticator credentials) {
+    ConnectionCommands(Authenticator credentials, String redisMode) {
+        this.redisMode = redisMode;
         this.credentials = credentials;
     }
 
@@ -92,13 +94,13 @@ final class ConnectionCommands {
         return version;
     }
 
-    private static Reply describeServer(ClientSession session) {
+    private Reply describeServer(ClientSession session) {
         return Reply.ofMap(List.of(
                 Map.entry("server", Reply.ofText("redis")),
                 Map.entry("version", Reply.ofText(ServerState.REDIS_VERSION)),
                 Map.entry("proto", Reply.ofInteger(session.resp3 ? 3 : 2)),
                 Map.entry("id", Reply.ofInteger(session.id)),
-                Map.entry("mode", Reply.ofText("cluster")),
+                Map.entry("mode", Reply.ofText(redisMode)),
                 Map.entry("role", Reply.ofText("master")),
                 Map.entry("modules", Reply.ofArray())));
     }

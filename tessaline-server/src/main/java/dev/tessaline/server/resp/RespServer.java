@@ -145,6 +145,11 @@ public final class RespServer implements AutoCloseable {
         state.setBackend(new ServerState.Backend(List.copyOf(services), slotHints));
     }
 
+    /** Enables the data commands of a proxy. See {@link #startServing} for {@code services}. */
+    public void startServingAsProxy(List<? extends KeyValueService> services) {
+        state.setBackend(new ServerState.Backend(List.copyOf(services), null));
+    }
+
     /** Returns a problem while new connections are refused. */
     public Optional<Problem> findProblem(String localNodeName) {
         if (state.getConnectionCount().get() < settings.maxConnections() && !state.hasRefusedConnectionRecently()) {

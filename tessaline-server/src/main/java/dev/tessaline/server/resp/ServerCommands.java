@@ -90,7 +90,7 @@ final class ServerCommands {
                                 "redis_version:" + ServerState.REDIS_VERSION,
                                 "server_name:tessaline",
                                 "tessaline_version:" + LocalHealth.RELEASE,
-                                "redis_mode:cluster",
+                                "redis_mode:" + server.getRedisMode(),
                                 "process_id:" + ProcessHandle.current().pid(),
                                 "uptime_in_seconds:" + uptimeSeconds)),
                 new Section(
@@ -116,12 +116,13 @@ final class ServerCommands {
     }
 
     private List<String> getClusterFields() {
+        String enabled = "cluster_enabled:" + (server.isProxy() ? 0 : 1);
         return server.isServing()
                 ? List.of(
-                        "cluster_enabled:1",
+                        enabled,
                         "tessaline_cluster_id:%016x"
                                 .formatted(statistics.clusterId().getAsLong()))
-                : List.of("cluster_enabled:1");
+                : List.of(enabled);
     }
 
     /** Like SCAN, it covers the whole cluster, unless the client adds up the nodes' replies. */

@@ -38,12 +38,22 @@ public final class ClusterSecret {
     }
 
     boolean isAuthentic(ByteBuffer content, byte[] tag) {
+        return findMac(content, tag) != null;
+    }
+
+    /** Returns the tag of {@code otherContent} under the secret that gives {@code content} the {@code tag}, or else none. */
+    byte[] computeTagWithKeyOf(ByteBuffer content, byte[] tag, ByteBuffer otherContent) {
+        Mac mac = findMac(content, tag);
+        return mac == null ? new byte[0] : computeTag(mac, otherContent, tag.length);
+    }
+
+    private @Nullable Mac findMac(ByteBuffer content, byte[] tag) {
         for (Mac mac : getMacs()) {
             if (MessageDigest.isEqual(computeTag(mac, content, tag.length), tag)) {
-                return true;
+                return mac;
             }
         }
-        return false;
+        return null;
     }
 
     private List<Mac> getMacs() {

@@ -1,8 +1,11 @@
 package dev.tessaline.server.transport;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.Message;
 import dev.tessaline.core.messaging.MessageDispatcher;
+import dev.tessaline.core.messaging.ProcessStamp;
+import dev.tessaline.core.messaging.Sender;
 import dev.tessaline.core.messaging.Transport;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.runtime.Cancellable;
@@ -11,10 +14,12 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslContext;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +27,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -32,6 +39,9 @@ import java.util.stream.Stream;
 final class ConnectionPool implements Transport {
     /** Messages for a destination are dropped for this long after its connection failed. */
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
+
+    /** A proxy's delay doubles up to this, because thousands of them would otherwise flood a node that starts. */
+    private static final Duration MAX_PROXY_RECONNECT_DELAY = Duration.ofSeconds(1);
 
     /** A connection may always queue this much, so that frozen peers cannot starve the others. */
     private static final int RESERVED_QUEUE_BYTES = 16 << 10;
@@ -49,6 +59,11 @@ final class ConnectionPool implements Transport {
     private final int loopIndex;
     private final long queueLimitBytes;
     private final MessageDispatcher dispatcher;
+    private final ProxyFlowControl proxyFlow;
+
+    /** In a proxy, the last delay of each route whose last connection got no answer. */
+    private final Map<Route, Duration> reconnectDelays = new HashMap<>();
+
     private final Map<Route, PeerConnection> outboundConnections = new HashMap<>();
     private final Map<Long, PeerConnection> sharedConnectionsByProcess = new HashMap<>();
     private final Set<PeerConnection> openConnections = new HashSet<>();
@@ -60,12 +75,14 @@ final class ConnectionPool implements Transport {
 
     private record Route(Lane lane, NodeAddress destination) {}
 
-    ConnectionPool(NetworkContext network, NettyEventLoop loop, int loopIndex, long queueLimitBytes) {
+    ConnectionPool(
+            NetworkContext network, NettyEventLoop loop, int loopIndex, long queueLimitBytes, long proxyLimitBytes) {
         this.network = network;
         this.loop = loop;
         this.loopIndex = loopIndex;
         this.queueLimitBytes = queueLimitBytes;
         this.dispatcher = new MessageDispatcher(network.localProcess());
+        this.proxyFlow = new ProxyFlowControl(proxyLimitBytes, network.monitor().getProxyPauses());
     }
 
     NettyEventLoop getLoop() {
@@ -111,8 +128,8 @@ final class ConnectionPool implements Transport {
                 network.disconnectedPeers().recordFailure(route.destination(), loop);
             }
             loop.schedule(
-                    RECONNECT_DELAY.minusNanos(System.nanoTime() - openedNanos),
-                    () -> outboundConnections.remove(route));
+                    chooseReconnectDelay(route, closedConnection).minusNanos(System.nanoTime() - openedNanos),
+                    () -> outboundConnections.remove(route, closedConnection));
         });
         outboundConnections.put(route, connection);
         network.resolver().resolve(route.destination(), loop, addresses -> {
@@ -123,6 +140,26 @@ final class ConnectionPool implements Transport {
             }
         });
         return connection;
+    }
+
+    private Duration chooseReconnectDelay(Route route, PeerConnection closedConnection) {
+        if (!network.localProcess().isProxy() || closedConnection.getPeerProcessId() != null) {
+            reconnectDelays.remove(route);
+            return RECONNECT_DELAY;
+        }
+        Duration delay = reconnectDelays.merge(
+                route,
+                RECONNECT_DELAY,
+                (last, _) -> Collections.min(List.of(last.multipliedBy(2), MAX_PROXY_RECONNECT_DELAY)));
+        return delay.minusNanos(ThreadLocalRandom.current().nextLong(delay.toNanos() / 2));
+    }
+
+    /** Lets the next message for any destination open a connection at once. Any thread may call this method. */
+    void resetReconnectDelays() {
+        loop.execute(() -> {
+            reconnectDelays.clear();
+            outboundConnections.values().removeIf(connection -> !openConnections.contains(connection));
+        });
     }
 
     /** Closes the connections that this loop has opened to {@code destination}. Any thread may call this method. */
@@ -136,8 +173,11 @@ final class ConnectionPool implements Transport {
     private void connect(PeerConnection connection, Route route, InetSocketAddress address) {
         connection.setTarget(new PeerConnection.Target(route.destination(), address));
         PeerNetworkSettings.Tls tls = network.settings().tls().get();
-        Handshake handshake =
-                new Handshake(network, new Handshake.Purpose(route.lane(), loopIndex), (channel, _, _) -> {
+        Handshake handshake = new Handshake(
+                network,
+                new Handshake.Purpose(
+                        route.lane(), loopIndex, network.localProcess().isProxy()),
+                (channel, result) -> {
                     if (tls != null) {
                         channel.pipeline()
                                 .addLast(tls.clientContext()
@@ -145,6 +185,9 @@ final class ConnectionPool implements Transport {
                                                 channel.alloc(),
                                                 route.destination().host(),
                                                 address.getPort()));
+                        if (result.purpose().proxy()) {
+                            var _ = channel.write(Unpooled.wrappedBuffer(result.sessionProof()));
+                        }
                     }
                     network.disconnectedPeers().recordConnection(route.destination());
                     connection.startFrames();
@@ -156,20 +199,30 @@ final class ConnectionPool implements Transport {
         InetAddress listenHost = network.settings().listenAddress().getAddress();
         // Binding reserves an ephemeral port for all destinations, and a crowded host runs out of them. So it is done
         // only for a loopback alias, whose connections firewall rules could not otherwise tell from 127.0.0.1.
-        if (listenHost.isLoopbackAddress() && !listenHost.equals(InetAddress.getLoopbackAddress())) {
+        if (listenHost.isLoopbackAddress()
+                && address.getAddress().isLoopbackAddress()
+                && !listenHost.equals(InetAddress.getLoopbackAddress())) {
             bootstrap.localAddress(listenHost, 0);
         }
         connection.attachChannel(bootstrap.connect(address).channel());
     }
 
     /** Completes the handshake of an accepted channel that is now registered with this loop. */
-    void acceptChannel(Channel channel, Lane lane, byte[] localProof) {
-        var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(localProof));
+    void acceptChannel(Channel channel, Handshake.Result handshake) {
+        boolean proxy = handshake.purpose().proxy();
+        var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(handshake.localProof()));
         PeerNetworkSettings.Tls tls = network.settings().tls().get();
         if (tls != null) {
-            channel.pipeline().addLast(tls.serverContext().newHandler(channel.alloc()));
+            SslContext context = Objects.requireNonNull(proxy ? tls.proxyServerContext() : tls.serverContext());
+            channel.pipeline().addLast(context.newHandler(channel.alloc()));
+            if (proxy) {
+                channel.pipeline().addLast(new SessionProofCheck(handshake.sessionProof()));
+            }
         }
-        PeerConnection connection = addConnection(lane, _ -> {});
+        PeerConnection connection = addConnection(handshake.purpose().lane(), _ -> {});
+        if (proxy) {
+            connection.setProxyAccount(proxyFlow.openAccount(channel));
+        }
         connection.attachChannel(channel);
         connection.startFrames();
     }
@@ -228,13 +281,13 @@ final class ConnectionPool implements Transport {
     }
 
     /** Dispatches the messages of a received frame and returns their count. */
-    int dispatchFrame(ByteBuf frame, Consumer<Message> replyPath) {
+    int dispatchFrame(ByteBuf frame, BiFunction<ProcessStamp, FeatureLevel, Sender> senderFactory) {
         int length = frame.readableBytes();
         if (length > receiveBuffer.length && length <= LARGE_BUFFER_BYTES) {
             receiveBuffer = new byte[Math.min(2 * length, LARGE_BUFFER_BYTES)];
         }
         byte[] bytes = length <= receiveBuffer.length ? receiveBuffer : new byte[length];
         frame.readBytes(bytes, 0, length);
-        return FrameCodec.dispatchFrame(bytes, length, dispatcher, replyPath);
+        return FrameCodec.dispatchFrame(bytes, length, dispatcher, senderFactory);
     }
 }

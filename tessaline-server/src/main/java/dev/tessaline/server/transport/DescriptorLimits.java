@@ -38,6 +38,11 @@ public record DescriptorLimits(long descriptorCount) {
         return Math.clamp(descriptorCount / 8, 1, Integer.MAX_VALUE);
     }
 
+    /** Returns the limit on the connections of all proxies together. */
+    int getMaxProxyConnectionCount() {
+        return Math.clamp(descriptorCount / 8, 1, Integer.MAX_VALUE);
+    }
+
     /** Returns the limit on connections to the peer port that have not proved the cluster secret yet. */
     int getMaxPeerHandshakeCount() {
         return Math.clamp(descriptorCount / 16, 1, MAX_PEER_HANDSHAKES);

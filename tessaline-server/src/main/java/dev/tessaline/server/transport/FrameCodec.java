@@ -9,7 +9,7 @@ import dev.tessaline.core.messaging.Transport;
 import dev.tessaline.core.wire.WireFormatException;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
-import java.util.function.Consumer;
+import java.util.function.BiFunction;
 import java.util.zip.CRC32C;
 
 /**
@@ -56,7 +56,11 @@ final class FrameCodec {
     }
 
     /** Verifies the frame in the first {@code length} bytes, dispatches its messages, and returns their count. */
-    static int dispatchFrame(byte[] bytes, int length, MessageDispatcher dispatcher, Consumer<Message> replyPath) {
+    static int dispatchFrame(
+            byte[] bytes,
+            int length,
+            MessageDispatcher dispatcher,
+            BiFunction<ProcessStamp, FeatureLevel, Sender> senderFactory) {
         WireReader reader = new WireReader(bytes, 0, length);
         reader.skip(Integer.BYTES);
         if (reader.readInt() != computeChecksum(bytes, length)) {
@@ -69,7 +73,7 @@ final class FrameCodec {
             reader.skip(1);
             level = FeatureLevel.decode(reader);
         }
-        Sender sender = new ReplyingSender(stamp, level, replyPath);
+        Sender sender = senderFactory.apply(stamp, level);
         dispatcher.reportSender(sender);
         int messageCount = 0;
         for (; reader.getRemainingBytes() > 0; messageCount++) {

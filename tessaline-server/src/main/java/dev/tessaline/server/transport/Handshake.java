@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Opens a peer connection: agrees on a wire version, and proves in both directions knowledge of the cluster secret.
  *
  * <pre>
- * opener:   hello = magic:4 minVersion:1 maxVersion:1 tls:1 lane:1 loopIndex:1 clusterId:8 nonce:16
+ * opener:   hello = magic:4 minVersion:1 maxVersion:1 flags:1 lane:1 loopIndex:1 clusterId:8 nonce:16
  * acceptor: hello
  * opener:   proof = HMAC-SHA256(secret, role:1 openerHello acceptorHello)
  * acceptor: proof
@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * TLS, if configured, and then frames follow. The opener proves first, so a stranger obtains nothing against which
  * to test guesses of the secret. The opener is silent until the last step, so the acceptor can move the channel to
  * another event loop before it.
+ *
+ * <p>A proxy proves the proxy secret instead. It has no certificate, so with TLS it sends a third proof inside the TLS
+ * session, which a host that only relayed this exchange cannot compute.
  */
 final class Handshake extends ByteToMessageDecoder {
     /** The highest wire version that the other end of a channel speaks. */
@@ -39,34 +42,54 @@ final class Handshake extends ByteToMessageDecoder {
     private static final int MAGIC = 0x5453_4C4E;
     private static final int NONCE_BYTES = 16;
     private static final int HELLO_BYTES = 17 + NONCE_BYTES;
-    private static final int PROOF_BYTES = 32;
+    static final int PROOF_BYTES = 32;
+    private static final int TLS_FLAG = 1;
+
+    /** Since feature level 5. */
+    private static final int PROXY_FLAG = 2;
+
     private static final int TIMEOUT_SECONDS = 10;
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    /** What the opener uses the connection for: a lane, and the index of its data loop. */
-    record Purpose(Lane lane, int loopIndex) {}
+    /** What the opener uses the connection for: a lane, the index of its data loop, and its role. */
+    record Purpose(Lane lane, int loopIndex, boolean proxy) {}
 
-    /** Takes over an authenticated channel. An acceptor must still send {@code localProof}. */
+    /**
+     * The result of a handshake.
+     *
+     * @param localProof what an acceptor must still send
+     * @param sessionProof what a proxy sends first in a TLS session
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Results are never compared.
+    record Result(Purpose purpose, byte[] localProof, byte[] sessionProof) {}
+
+    /** Takes over an authenticated channel. */
     @FunctionalInterface
     interface Listener {
-        void onAuthenticated(Channel channel, Purpose purpose, byte[] localProof);
+        void onAuthenticated(Channel channel, Result result);
     }
 
     private final NetworkContext network;
-    private final ClusterSecret secret;
+
     private final boolean opener;
     private final Listener listener;
     private Purpose purpose;
+    private ClusterSecret secret;
     private byte[] localHello = {};
     private byte[] peerHello = {};
 
     /** Creates the opener's side, or the acceptor's if {@code purpose} is null. */
     Handshake(NetworkContext network, @Nullable Purpose purpose, Listener listener) {
         this.network = network;
-        this.secret = new ClusterSecret(network.settings().secrets());
+
         this.opener = purpose != null;
-        this.purpose = purpose != null ? purpose : new Purpose(Lane.CONTROL, 0);
+        this.purpose = purpose != null ? purpose : new Purpose(Lane.CONTROL, 0, false);
+        this.secret = selectSecret(network.settings(), this.purpose);
         this.listener = listener;
+    }
+
+    private static ClusterSecret selectSecret(PeerNetworkSettings settings, Purpose purpose) {
+        return new ClusterSecret(purpose.proxy ? settings.proxySecrets() : settings.secrets());
     }
 
     @Override
@@ -97,7 +120,7 @@ final class Handshake extends ByteToMessageDecoder {
         writer.writeInt(MAGIC);
         network.localProcess().getFeatureLevel().encode(writer);
         network.localProcess().getSupportedLevel().encode(writer);
-        writer.writeBoolean(network.settings().tls().get() != null);
+        writer.writeByte((network.settings().tls().get() != null ? TLS_FLAG : 0) | (purpose.proxy ? PROXY_FLAG : 0));
         writer.writeEnum(purpose.lane());
         writer.writeByte(purpose.loopIndex());
         writer.writeLong(network.localProcess().getClusterId());
@@ -126,6 +149,7 @@ final class Handshake extends ByteToMessageDecoder {
             var _ = context.writeAndFlush(Unpooled.wrappedBuffer(computeProof()));
         } else {
             purpose = requestedPurpose;
+            secret = selectSecret(network.settings(), purpose);
         }
     }
 
@@ -135,10 +159,12 @@ final class Handshake extends ByteToMessageDecoder {
         int peerMaxVersion = hello.readByte();
         WireVersion.checkOverlap(network.localProcess(), peerMinVersion, peerMaxVersion);
         channel.attr(PEER_MAX_VERSION).set(peerMaxVersion);
-        if (hello.readBoolean() != (network.settings().tls().get() != null)) {
+        int flags = hello.readByte();
+        if (((flags & TLS_FLAG) != 0) != (network.settings().tls().get() != null)) {
             throw new WireFormatException("peer TLS is enabled on only one side");
         }
-        Purpose requestedPurpose = new Purpose(hello.readEnum(Lane.values()), hello.readByte());
+        Purpose requestedPurpose =
+                new Purpose(hello.readEnum(Lane.values()), hello.readByte(), (flags & PROXY_FLAG) != 0);
         long peerClusterId = hello.readLong();
         long clusterId = network.localProcess().getClusterId();
         if (peerClusterId != clusterId
@@ -153,21 +179,40 @@ final class Handshake extends ByteToMessageDecoder {
     private void receiveProof(ChannelHandlerContext context, ByteBuf input) {
         byte[] proof = ByteBufUtil.getBytes(input.readSlice(input.readableBytes()));
 
-        if (proof.length != PROOF_BYTES || !secret.isAuthentic(createTranscript(!opener), proof)) {
-            throw new WireFormatException("connection was not authenticated with this node's cluster secret");
+        PeerNetworkSettings settings = network.settings();
+        if (purpose.proxy
+                && settings.proxySecrets().get().isEmpty()
+                && !settings.secrets().get().isEmpty()) {
+            throw new WireFormatException("this node admits no proxy, because it has no --proxy-secret-file");
+        }
+        ByteBuffer transcript = createTranscript(opener ? 'A' : 'O');
+        if (proof.length != PROOF_BYTES || !secret.isAuthentic(transcript, proof)) {
+            throw new WireFormatException("connection was not authenticated with this node's %s secret"
+                    .formatted(purpose.proxy ? "proxy" : "cluster"));
         }
         context.pipeline().remove(ReadTimeoutHandler.class);
         context.pipeline().remove(this);
-        listener.onAuthenticated(context.channel(), purpose, computeProof());
+        listener.onAuthenticated(context.channel(), createResult(transcript, proof));
+    }
+
+    /** A node answers under the secret that the proxy has proved, so a proxy needs only one during a rotation. */
+    private Result createResult(ByteBuffer peerTranscript, byte[] peerProof) {
+        if (opener || !purpose.proxy) {
+            return new Result(purpose, computeProof(), secret.computeTag(createTranscript('S'), PROOF_BYTES));
+        }
+        return new Result(
+                purpose,
+                secret.computeTagWithKeyOf(peerTranscript, peerProof, createTranscript('A')),
+                secret.computeTagWithKeyOf(peerTranscript, peerProof, createTranscript('S')));
     }
 
     private byte[] computeProof() {
-        return secret.computeTag(createTranscript(opener), PROOF_BYTES);
+        return secret.computeTag(createTranscript(opener ? 'O' : 'A'), PROOF_BYTES);
     }
 
-    private ByteBuffer createTranscript(boolean ofOpener) {
+    private ByteBuffer createTranscript(char role) {
         return ByteBuffer.allocate(1 + 2 * HELLO_BYTES)
-                .put((byte) (ofOpener ? 'O' : 'A'))
+                .put((byte) role)
                 .put(opener ? localHello : peerHello)
                 .put(opener ? peerHello : localHello)
                 .flip();

@@ -3,6 +3,8 @@ package dev.tessaline.server.transport;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.Message;
+import dev.tessaline.core.messaging.ProcessStamp;
+import dev.tessaline.core.messaging.Sender;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.wire.WireFormatException;
 import dev.tessaline.core.wire.WireWriter;
@@ -20,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +54,8 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private final FrameDecoder decoder;
     private final Consumer<Message> replyPath = this::send;
     private final Queue<ByteBuf> unsentFrames = new ArrayDeque<>(2);
+    private final BiFunction<ProcessStamp, FeatureLevel, Sender> senderFactory = this::createSender;
+    private ProxyFlowControl.@Nullable Account proxyAccount;
     private @Nullable WireWriter openFrame;
     private FeatureLevel openFrameLevel = FeatureLevel.LATEST;
     private @Nullable Channel channel;
@@ -86,6 +91,17 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     void setTarget(Target newTarget) {
         target = newTarget;
+    }
+
+    /** Marks the other end as a proxy. It must precede {@link #startFrames}. */
+    void setProxyAccount(ProxyFlowControl.Account account) {
+        proxyAccount = account;
+    }
+
+    private Sender createSender(ProcessStamp stamp, FeatureLevel level) {
+        return proxyAccount == null
+                ? new ReplyingSender(stamp, level, replyPath)
+                : new ProxySender(stamp, level, replyPath, proxyAccount);
     }
 
     Lane getLane() {
@@ -284,11 +300,12 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-        if (pool.dispatchFrame(frame, replyPath) > 0) {
+        if (pool.dispatchFrame(frame, senderFactory) > 0) {
             idleChecks = 0;
             acknowledgementDue = openFrame == null;
         }
-        if (peerProcessId == null && !closed) {
+        // A proxy could claim the process id of a member, and so attract the requests for it.
+        if (peerProcessId == null && proxyAccount == null && !closed) {
             peerProcessId = FrameCodec.getProcessId(ByteBufUtil.getBytes(frame.readerIndex(0)));
             pool.handlePeerIdentified(this, peerProcessId);
             if (target != null) {

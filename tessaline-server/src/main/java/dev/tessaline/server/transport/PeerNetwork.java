@@ -25,13 +25,18 @@ import java.util.function.Supplier;
 public final class PeerNetwork implements PeerReachability {
     private static final int SEED_LOOKUP_TIMEOUT_SECONDS = 2;
 
+    /** A quarter of what storage queues at most. The stores that one read of each connection brings come on top. */
+    private static final long MAX_PROXY_STORE_BYTES = 64 << 20;
+
     private final NetworkContext network;
     private final ConnectionPool controlPool;
     private final List<ConnectionPool> dataPools = new ArrayList<>();
     private final DatagramEndpoint datagrams;
     private final EvictingChannelSet unauthenticatedChannels =
             new EvictingChannelSet(DescriptorLimits.ofProcess().getMaxPeerHandshakeCount());
+    private final int maxProxyConnectionCount = DescriptorLimits.ofProcess().getMaxProxyConnectionCount();
     private volatile boolean dataConnectionAccepted;
+    private int nextProxyLoopIndex;
 
     /** How one event loop sends and receives. */
     public record Endpoint(Transport transport, MessageDispatcher dispatcher) {}
@@ -47,9 +52,11 @@ public final class PeerNetwork implements PeerReachability {
                 new LargeFrameBudget(settings.largeFrameLimitBytes()));
         long queueLimitBytes =
                 settings.queueLimitBytes() / (loops.getDataLoops().size() + 1);
-        controlPool = new ConnectionPool(network, loops.getControlLoop(), 0, queueLimitBytes);
+        long proxyLimitBytes = Math.min(MAX_PROXY_STORE_BYTES, settings.queueLimitBytes() / 2)
+                / loops.getDataLoops().size();
+        controlPool = new ConnectionPool(network, loops.getControlLoop(), 0, queueLimitBytes, proxyLimitBytes);
         for (NettyEventLoop loop : loops.getDataLoops()) {
-            dataPools.add(new ConnectionPool(network, loop, dataPools.size(), queueLimitBytes));
+            dataPools.add(new ConnectionPool(network, loop, dataPools.size(), queueLimitBytes, proxyLimitBytes));
         }
         datagrams = new DatagramEndpoint(network, loops.getControlLoop(), controlPool.getDispatcher());
     }
@@ -97,6 +104,12 @@ public final class PeerNetwork implements PeerReachability {
         new PeerProbe(network, controlPool.getLoop(), onDone).start(peers);
     }
 
+    /** Ends the backoff of failed connections, because a peer may have returned. Any thread may call this method. */
+    public void resetReconnectDelays() {
+        controlPool.resetReconnectDelays();
+        dataPools.forEach(ConnectionPool::resetReconnectDelays);
+    }
+
     /** Returns whether any peer has had a client request for this process. Any thread may call this method. */
     public boolean hasAcceptedDataConnection() {
         return dataConnectionAccepted;
@@ -139,20 +152,40 @@ public final class PeerNetwork implements PeerReachability {
         channel.pipeline().addLast(new Handshake(network, null, this::assignChannel));
     }
 
-    private void assignChannel(Channel channel, Handshake.Purpose purpose, byte[] localProof) {
+    private void assignChannel(Channel channel, Handshake.Result handshake) {
+        Handshake.Purpose purpose = handshake.purpose();
         unauthenticatedChannels.removeChannel(channel);
+        if (purpose.proxy() && !admitProxyChannel(channel)) {
+            return;
+        }
         if (purpose.lane() != Lane.DATA) {
-            controlPool.acceptChannel(channel, purpose.lane(), localProof);
+            controlPool.acceptChannel(channel, handshake);
             return;
         }
         dataConnectionAccepted = true;
-        ConnectionPool pool = dataPools.get(purpose.loopIndex() % dataPools.size());
+        // Most proxies have one loop, so their index would put them all on the first.
+        int loopIndex = purpose.proxy() ? nextProxyLoopIndex++ : purpose.loopIndex();
+        ConnectionPool pool = dataPools.get(Math.floorMod(loopIndex, dataPools.size()));
         var _ = channel.deregister()
                 .addListener(_ -> pool.getLoop().execute(() -> {
                     var _ = pool.getLoop()
                             .getNettyLoop()
                             .register(channel)
-                            .addListener(_ -> pool.acceptChannel(channel, Lane.DATA, localProof));
+                            .addListener(_ -> pool.acceptChannel(channel, handshake));
                 }));
+    }
+
+    private boolean admitProxyChannel(Channel channel) {
+        var _ = channel.closeFuture().addListener(_ -> network.monitor().addProxyConnections(-1));
+        if (network.monitor().addProxyConnections(1) <= maxProxyConnectionCount) {
+            return true;
+        }
+        network.monitor()
+                .recordRejection(
+                        channel.remoteAddress(),
+                        "proxies have %d connections, an eighth of the limit on open files; raise it (ulimit -n)"
+                                .formatted(maxProxyConnectionCount));
+        var _ = channel.close();
+        return false;
     }
 }

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param listenAddress the local address and peer port, for TCP and UDP
  * @param secrets supplies the present cluster secrets
+ * @param proxySecrets supplies the present proxy secrets. A node without one admits proxies only if it has no cluster
+ *     secret either.
  * @param tls supplies mutual TLS for new peer connections, or null for plain TCP
  * @param queueLimitBytes the memory for unsent frames, over all connections
  * @param largeFrameLimitBytes the memory for large frames in each direction
@@ -18,9 +20,17 @@ import org.jspecify.annotations.Nullable;
 public record PeerNetworkSettings(
         InetSocketAddress listenAddress,
         Supplier<List<String>> secrets,
+        Supplier<List<String>> proxySecrets,
         Supplier<@Nullable Tls> tls,
         long queueLimitBytes,
         long largeFrameLimitBytes) {
-    /** The contexts for accepted and for opened connections. {@code serverContext} must require a client certificate. */
-    public record Tls(SslContext serverContext, SslContext clientContext) {}
+    /**
+     * The contexts for opened connections, and for those that are accepted from members and from proxies.
+     *
+     * @param serverContext must require a client certificate; null in a proxy, which accepts no connection
+     */
+    public record Tls(
+            @Nullable SslContext serverContext,
+            SslContext clientContext,
+            @Nullable SslContext proxyServerContext) {}
 }

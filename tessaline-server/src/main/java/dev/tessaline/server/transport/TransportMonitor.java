@@ -21,6 +21,8 @@ final class TransportMonitor {
     private final Map<Lane, Metrics.Counter> sentBytes = new EnumMap<>(Lane.class);
     private final Metrics.Counter droppedMessages;
     private final Metrics.Counter rejections;
+    private final Metrics.Counter proxyPauses;
+    private final AtomicInteger proxyConnectionCount = new AtomicInteger();
     private final AtomicInteger connectionCount = new AtomicInteger();
     private volatile long nextLogNanos = System.nanoTime();
 
@@ -33,6 +35,18 @@ final class TransportMonitor {
         rejections = metrics.registerCounter(
                 "peer_rejections", "Peer connections and datagrams rejected as unauthenticated or malformed.");
         metrics.registerGauge("peer_connections", "Open peer connections.", connectionCount::get);
+        metrics.registerGauge("proxy_connections", "Open peer connections from proxies.", proxyConnectionCount::get);
+        proxyPauses = metrics.registerCounter(
+                "proxy_read_pauses", "Times that a proxy's connection was not read, because of outstanding stores.");
+    }
+
+    Metrics.Counter getProxyPauses() {
+        return proxyPauses;
+    }
+
+    /** Returns the new count. */
+    int addProxyConnections(int delta) {
+        return proxyConnectionCount.addAndGet(delta);
     }
 
     void recordSent(Lane lane, int byteCount) {

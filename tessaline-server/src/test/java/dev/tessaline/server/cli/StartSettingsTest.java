@@ -107,6 +107,7 @@ class StartSettingsTest {
             memory = 512         | --memory must be at least 64m, got 512 bytes
             listen = 192.0.2.1   | needs a cluster secret
             password = p         | --password needs --admin-password or --cluster-secret
+            proxy-secret = s     | --proxy-secret needs --cluster-secret
             password-file = none | cannot read --password-file none: no such file
             advertise = a/b      | --advertise: host must be a host name or an IP address, got 'a/b'
             advertise = a:b      | --advertise: address must be HOST:PORT, got 'a:b'

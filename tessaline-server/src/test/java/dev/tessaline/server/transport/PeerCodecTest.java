@@ -58,7 +58,8 @@ class PeerCodecTest {
         MessageDispatcher dispatcher = new MessageDispatcher(new LocalProcess(1, () -> 0));
 
         assertThatThrownBy(() -> codec.decode(bytes)).isInstanceOf(WireFormatException.class);
-        assertThatThrownBy(() -> FrameCodec.dispatchFrame(bytes, bytes.length, dispatcher, _ -> {}))
+        assertThatThrownBy(() -> FrameCodec.dispatchFrame(
+                        bytes, bytes.length, dispatcher, (stamp, level) -> new ReplyingSender(stamp, level, _ -> {})))
                 .isInstanceOf(WireFormatException.class);
     }
 

@@ -61,7 +61,8 @@ class PeerConnectionTest {
 
     @Test
     void acceptsAChannelThatHasClosedSinceItsHandshake() {
-        var settings = new PeerNetworkSettings(new InetSocketAddress(0), List::of, () -> null, 1 << 20, 32 << 20);
+        var settings =
+                new PeerNetworkSettings(new InetSocketAddress(0), List::of, List::of, () -> null, 1 << 20, 32 << 20);
         var budget = new LargeFrameBudget(settings.largeFrameLimitBytes());
         var network = new NetworkContext(
                 settings,
@@ -74,10 +75,10 @@ class PeerConnectionTest {
         var channel = new EmbeddedChannel();
         var _ = channel.close();
         try (EventLoops loops = new EventLoops(1, _ -> {})) {
-            var pool = new ConnectionPool(network, loops.getControlLoop(), 0, settings.queueLimitBytes());
+            var pool = new ConnectionPool(network, loops.getControlLoop(), 0, settings.queueLimitBytes(), 1 << 20);
+            var handshake = new Handshake.Result(new Handshake.Purpose(Lane.DATA, 0, false), new byte[1], new byte[0]);
 
-            assertThat(CompletableFuture.runAsync(
-                            () -> pool.acceptChannel(channel, Lane.DATA, new byte[1]), pool.getLoop()))
+            assertThat(CompletableFuture.runAsync(() -> pool.acceptChannel(channel, handshake), pool.getLoop()))
                     .succeedsWithin(Duration.ofSeconds(30));
         }
     }

@@ -22,6 +22,7 @@ import java.util.function.DoubleSupplier;
 
 /** A peer network on loopback that records what it receives, and answers each text that starts with "request". */
 final class TestPeer implements AutoCloseable, Metrics {
+
     final BlockingQueue<String> received = new LinkedBlockingQueue<>();
     final Semaphore rejections = new Semaphore(0);
     final Semaphore drops = new Semaphore(0);
@@ -32,12 +33,17 @@ final class TestPeer implements AutoCloseable, Metrics {
     private final PeerNetwork network;
 
     TestPeer(int peerPort, long clusterId, String secret) throws IOException {
+        this(peerPort, clusterId, List.of(secret), List.of());
+    }
+
+    TestPeer(int peerPort, long clusterId, List<String> secrets, List<String> proxySecrets) throws IOException {
         address = new NodeAddress("localhost", peerPort - 1000);
         process = new LocalProcess(peerPort, () -> 0);
         process.setIdentity(clusterId, new NodeId(peerPort), 1);
         InetSocketAddress listenAddress = new InetSocketAddress(InetAddress.getLoopbackAddress(), peerPort);
         network = new PeerNetwork(
-                new PeerNetworkSettings(listenAddress, () -> List.of(secret), () -> null, 3 << 20, 32 << 20),
+                new PeerNetworkSettings(
+                        listenAddress, () -> secrets, () -> proxySecrets, () -> null, 3 << 20, 32 << 20),
                 loops,
                 process,
                 this);
@@ -61,6 +67,14 @@ final class TestPeer implements AutoCloseable, Metrics {
         try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             return socket.getLocalPort();
         }
+    }
+
+    EventLoop getDataLoop(int loopIndex) {
+        return loops.getDataLoops().get(loopIndex);
+    }
+
+    PeerNetwork getNetwork() {
+        return network;
     }
 
     EventLoop getLoop(Lane lane) {

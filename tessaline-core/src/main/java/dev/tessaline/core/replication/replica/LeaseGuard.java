@@ -1,8 +1,8 @@
 package dev.tessaline.core.replication.replica;
 
+import dev.tessaline.core.messaging.Sender;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.runtime.Clock;
-import dev.tessaline.core.store.RecordStore;
 import dev.tessaline.core.time.ClusterClock;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,9 +16,12 @@ public final class LeaseGuard {
     /** An unnoticed lead and an unnoticed step together stay below the 2 s by which a confirmation outlasts a lease. */
     private static final long TOLERANCE_MILLIS = 500;
 
+    /** The entry of a proxy outlives its process. Dropping one costs a further expiry. */
+    private static final int MAX_LEADING_PEER_COUNT = 8192;
+
     private final ClusterClock clusterClock;
     private final Clock clock;
-    private final RecordStore store;
+    private final Runnable expiryListener;
 
     /** The times of the peers that are ahead, minus the monotonic clock, as of the expiry that each has caused. */
     private final Map<NodeId, Long> leadingOffsetsMillis = new HashMap<>();
@@ -28,10 +31,10 @@ public final class LeaseGuard {
 
     private int expiryCount;
 
-    LeaseGuard(ClusterClock clusterClock, Clock clock, RecordStore store) {
+    LeaseGuard(ClusterClock clusterClock, Clock clock, Runnable expiryListener) {
         this.clusterClock = clusterClock;
         this.clock = clock;
-        this.store = store;
+        this.expiryListener = expiryListener;
         localOffsetMillis = clock.getWallTimeMicros() / 1000 - getMonotonicMillis();
     }
 
@@ -50,12 +53,20 @@ public final class LeaseGuard {
         if (peerTimeMillis > localTimeMillis + TOLERANCE_MILLIS) {
             Long knownOffsetMillis = leadingOffsetsMillis.get(peer);
             if (knownOffsetMillis == null || hasChanged(knownOffsetMillis, peerTimeMillis - monotonicMillis)) {
+                if (leadingOffsetsMillis.size() == MAX_LEADING_PEER_COUNT) {
+                    leadingOffsetsMillis.clear();
+                }
                 leadingOffsetsMillis.put(peer, peerTimeMillis - monotonicMillis);
                 expireLease();
             }
         } else if (!leadingOffsetsMillis.isEmpty() && peerTimeMillis <= localTimeMillis) {
             leadingOffsetsMillis.remove(peer);
         }
+    }
+
+    /** Like the other {@code checkTime}. A proxy has no node id, so its process id identifies it. */
+    void checkTime(Sender peer, long peerTimeMillis) {
+        checkTime(peer.isProxy() ? new NodeId(peer.getStamp().processId()) : peer.getNodeId(), peerTimeMillis);
     }
 
     /** Returns a number that changes with each expiry. A query that overlaps one may have a reply from under an outdated lease. */
@@ -65,7 +76,7 @@ public final class LeaseGuard {
 
     private void expireLease() {
         expiryCount++;
-        store.expireLease();
+        expiryListener.run();
     }
 
     private static boolean hasChanged(long earlierOffsetMillis, long offsetMillis) {

@@ -23,7 +23,7 @@ import dev.tessaline.core.time.ClusterClock;
  * <p>Each reply carries the range state that held while its storage operation ran; see {@link ReplyBuilder}. A request that needs
  * the disk for a read is answered by itself, so it does not delay the others of its batch.
  */
-public final class Replica {
+public final class Replica implements LocalReplica {
     private final ReplicationContext context;
     private final Clock clock;
     private final ReplyBuilder replies;
@@ -41,26 +41,28 @@ public final class Replica {
         queries = new QueryServer(context, store, replies);
         stores = new StoreServer(context, environment, store, replies, queries);
         scans = new ScanServer(context, store, replies);
-        leaseGuard = new LeaseGuard(context.clusterClock(), clock, store);
+        leaseGuard = new LeaseGuard(context.clusterClock(), clock, store::expireLease);
         registerHandlers(dispatcher, new RequestBatch(RequestKind.QUERY));
         registerHandlers(dispatcher, new RequestBatch(RequestKind.STORE));
         dispatcher.register(RequestKind.SCAN.getMessageType(), (sender, payload) -> {
             var scan = new ReplicaRequest(RequestKind.SCAN, new RecordBuffer());
             scan.decode(payload);
-            leaseGuard.checkTime(sender.getNodeId(), TimedQuery.readTimeMillis(payload));
+            leaseGuard.checkTime(sender, TimedQuery.readTimeMillis(payload));
             serveScan(scan, new SingleReplySender(sender, context.clusterClock()));
         });
     }
 
+    @Override
     public LeaseGuard getLeaseGuard() {
         return leaseGuard;
     }
 
+    @Override
     public StateCache getStateCache() {
         return replies.getStateCache();
     }
 
-    /** Runs the requests of {@code batch}, which is not used after the call. Replies may be passed on before it returns. */
+    @Override
     public void serveBatch(RequestBatch batch, ReplyReceiver receiver) {
         long nowNanos = clock.getTimeNanos();
         if (batch.getKind() == RequestKind.QUERY) {
@@ -70,7 +72,7 @@ public final class Replica {
         }
     }
 
-    /** Takes ownership of {@code scan}. */
+    @Override
     public void serveScan(ReplicaRequest scan, ReplyReceiver receiver) {
         scans.serveScan(scan, receiver);
     }
@@ -79,7 +81,7 @@ public final class Replica {
         dispatcher.register(batch.getType(), (sender, payload) -> {
             batch.decode(payload);
             if (batch.getKind() == RequestKind.QUERY) {
-                leaseGuard.checkTime(sender.getNodeId(), TimedQuery.readTimeMillis(payload));
+                leaseGuard.checkTime(sender, TimedQuery.readTimeMillis(payload));
             }
             serveBatch(batch, new BatchReplySender(sender, context.clusterClock(), replyBatch));
             batch.releaseMessage();

@@ -20,7 +20,7 @@ import dev.tessaline.core.replication.protocol.StateCache;
 import dev.tessaline.core.replication.protocol.TimedQuery;
 import dev.tessaline.core.replication.quorum.ReplySet;
 import dev.tessaline.core.replication.quorum.ReplySetCache;
-import dev.tessaline.core.replication.replica.Replica;
+import dev.tessaline.core.replication.replica.LocalReplica;
 import dev.tessaline.core.replication.routing.HedgePolicy;
 import dev.tessaline.core.replication.routing.Outbox;
 import dev.tessaline.core.replication.routing.Peer;
@@ -50,7 +50,7 @@ public final class RoundTable {
     private final EventLoop loop;
     private final ReplicationContext context;
     private final TimeoutHistory timeouts;
-    private final Replica localReplica;
+    private final LocalReplica localReplica;
     private final Outbox outbox;
     private final Router router;
     private final HedgePolicy hedges;
@@ -77,7 +77,7 @@ public final class RoundTable {
             Environment environment,
             Transport transport,
             MessageDispatcher dispatcher,
-            Replica localReplica) {
+            LocalReplica localReplica) {
         this.loop = environment.loop();
         this.context = context;
         this.timeouts = context.health().getTimeouts();

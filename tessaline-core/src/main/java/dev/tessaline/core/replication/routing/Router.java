@@ -58,6 +58,9 @@ public final class Router {
     private long refreshNanos;
     private int localRack;
 
+    /** The rack that queries prefer. Proxies outside the racks spread over all three. */
+    private int preferredRack;
+
     public Router(
             Outbox outbox, LocalProcess localProcess, ClusterView cluster, PublishedRanges ranges, StateCache states) {
         this.outbox = outbox;
@@ -118,7 +121,7 @@ public final class Router {
         Peer worst = null;
         long worstPenalty = 0;
         for (int offset = 0; owners.length == Member.RACK_COUNT && offset < Member.RACK_COUNT; offset++) {
-            Peer owner = owners[(localRack + offset) % Member.RACK_COUNT];
+            Peer owner = owners[(preferredRack + offset) % Member.RACK_COUNT];
             long penalty = Math.max(getPenaltyNanos(owner, token), rankQueryCost(route, owner, read));
             if (penalty >= worstPenalty) {
                 worst = owner;
@@ -202,7 +205,10 @@ public final class Router {
             members = cluster.getMembers();
             List.copyOf(peers.keySet()).forEach(this::findActivePeer);
             Member local = cluster.getMember(localProcess.getNodeId());
-            localRack = local == null ? Member.RACK_COUNT : local.rack();
+            localRack = local == null ? localProcess.getProxyRack().orElse(Member.RACK_COUNT) : local.rack();
+            preferredRack = localRack < Member.RACK_COUNT
+                    ? localRack
+                    : Math.floorMod(localProcess.getProcessId(), Member.RACK_COUNT);
             outdated = true;
         }
         if (shareSnapshot == null

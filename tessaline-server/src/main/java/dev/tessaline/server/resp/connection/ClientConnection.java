@@ -191,7 +191,8 @@ public final class ClientConnection {
             return null;
         }
         if (redirector == null && server.isServing()) {
-            redirector = new Redirector(server.getBackend().slotHints(), session);
+            redirector =
+                    new Redirector(Objects.requireNonNull(server.getBackend().slotHints()), session);
         }
         return redirector;
     }

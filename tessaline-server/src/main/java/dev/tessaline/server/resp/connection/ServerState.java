@@ -42,6 +42,7 @@ public final class ServerState {
     private final BufferBudget budget;
     private final List<DataLoop> dataLoops;
     private final Duration requestTimeout;
+    private final boolean proxy;
     private final Semaphore adminCommands = new Semaphore(MAX_CONCURRENT_ADMIN_COMMANDS);
     private final SlowLogRecorder slowLog;
     private final ClientMetrics metrics;
@@ -63,13 +64,25 @@ public final class ServerState {
                         DataLoop.create(index, eventLoops.size(), eventLoops.get(index), clock, clusterClock, settings))
                 .toList();
         this.requestTimeout = settings.requestTimeout();
+        this.proxy = settings.proxy();
         this.refusalReportEndNanos = clock.getTimeNanos();
         this.slowLog = new SlowLogRecorder(clock, clusterClock);
         this.metrics = new ClientMetrics(metrics, connectionCount, dataLoops);
     }
 
-    /** The parts of a node that exist only once it belongs to a cluster. {@code services} is indexed by data loop. */
-    public record Backend(List<? extends KeyValueService> services, SlotHints slotHints) {}
+    /** The parts of a node that exist only once it belongs to a cluster. {@code services} is indexed by data loop. A proxy has no {@code slotHints}. */
+    public record Backend(
+            List<? extends KeyValueService> services,
+            @Nullable SlotHints slotHints) {}
+
+    public boolean isProxy() {
+        return proxy;
+    }
+
+    /** Returns the mode that {@code INFO} and {@code HELLO} report. */
+    public String getRedisMode() {
+        return proxy ? "standalone" : "cluster";
+    }
 
     public boolean isServing() {
         return backend != null;
@@ -92,11 +105,11 @@ public final class ServerState {
     /** Blocks while cluster clients move to other nodes, and with {@code awaitIdleClients} while any is connected. */
     public void redirectClusterClients(boolean awaitIdleClients) throws InterruptedException {
         Backend current = backend;
-        if (current != null) {
-            current.slotHints()
-                    .getDrain()
+        SlotHints hints = current == null ? null : current.slotHints();
+        if (hints != null) {
+            hints.getDrain()
                     .run(
-                            () -> CompletableFuture.runAsync(current.slotHints()::excludeLocalNode, getControlLoop())
+                            () -> CompletableFuture.runAsync(hints::excludeLocalNode, getControlLoop())
                                     .join(),
                             () -> awaitIdleClients && hasClusterClients());
         }

@@ -10,9 +10,14 @@ import java.util.function.Supplier;
  * @param passwords supplies the present passwords, which may change while the node runs
  * @param maxBufferedBytes the heap that all connections together may use for requests and unsent replies
  * @param requestTimeout the longest time from the start of an operation to its result
+ * @param proxy whether the server is a proxy, which clients see as one server without a slot map
  */
 public record RespSettings(
-        Supplier<Passwords> passwords, int maxConnections, long maxBufferedBytes, Duration requestTimeout) {
+        Supplier<Passwords> passwords,
+        int maxConnections,
+        long maxBufferedBytes,
+        Duration requestTimeout,
+        boolean proxy) {
     public static final RespSettings DEFAULT =
             new RespSettings(() -> Passwords.NONE, 10_000, 192L << 20, ReplicationSettings.DEFAULT.requestTimeout());
 
@@ -21,5 +26,14 @@ public record RespSettings(
             throw new IllegalArgumentException("maxConnections and maxBufferedBytes must be positive, got %d and %d"
                     .formatted(maxConnections, maxBufferedBytes));
         }
+    }
+
+    public RespSettings(
+            Supplier<Passwords> passwords, int maxConnections, long maxBufferedBytes, Duration requestTimeout) {
+        this(passwords, maxConnections, maxBufferedBytes, requestTimeout, false);
+    }
+
+    public RespSettings asProxy() {
+        return new RespSettings(passwords, maxConnections, maxBufferedBytes, requestTimeout, true);
     }
 }

@@ -1,0 +1,195 @@
+package dev.tessaline.core.proxy;
+
+import dev.tessaline.core.health.LocalHealth;
+import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.messaging.LocalProcess;
+import dev.tessaline.core.messaging.MessageDispatcher;
+import dev.tessaline.core.messaging.Rpc;
+import dev.tessaline.core.messaging.Transport;
+import dev.tessaline.core.proxy.ProxyMessages.ClusterDescription;
+import dev.tessaline.core.proxy.ProxyMessages.ViewReply;
+import dev.tessaline.core.replication.Coordinator;
+import dev.tessaline.core.replication.context.ReplicationContext;
+import dev.tessaline.core.replication.context.ReplicationSettings;
+import dev.tessaline.core.replication.context.RequestHealth;
+import dev.tessaline.core.replication.replica.AbsentReplica;
+import dev.tessaline.core.ring.ClusterIdentity;
+import dev.tessaline.core.ring.ClusterView;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.time.ClusterClock;
+import dev.tessaline.core.time.FollowerClock;
+import dev.tessaline.core.update.KeyUpdateCodec;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A coordinator that is no member and stores nothing, without I/O: the server and the simulator both run this class. It
+ * follows the members and the time of the first cluster that answers, and then runs one {@link Coordinator} per data
+ * loop. Confined to the control loop, unless a method says otherwise.
+ */
+public final class Proxy {
+    private final ProxySettings settings;
+    private final LocalProcess localProcess;
+    private final Environment environment;
+    private final List<Loop> dataLoops;
+    private final Listener listener;
+    private final LocalHealth health;
+    private final RequestHealth requestHealth = new RequestHealth();
+    private final ProxyView view = new ProxyView();
+    private final ViewFollower follower;
+    private final FollowerClock clock;
+    private volatile @Nullable ClusterDescription cluster;
+    private String startProblem = "no member of a cluster has answered yet; check --seeds and the proxy secret";
+    private boolean serving;
+
+    /** What the components of one event loop run on. */
+    public record Loop(Environment environment, Transport transport, MessageDispatcher dispatcher) {}
+
+    /** The process around a proxy. It is called on the control loop. */
+    public interface Listener {
+        /** Each of {@code coordinators} is confined to the data loop with its index. */
+        void onStart(List<Coordinator> coordinators);
+
+        /** The settings do not fit the cluster, so the process must end. */
+        void onRejection(String message);
+    }
+
+    public Proxy(
+            ProxySettings settings, LocalProcess localProcess, Loop control, List<Loop> dataLoops, Listener listener) {
+        localProcess.setProxyRole();
+        this.settings = settings;
+        this.localProcess = localProcess;
+        this.environment = control.environment;
+        this.dataLoops = dataLoops;
+        this.listener = listener;
+        this.health = new LocalHealth(settings.name());
+        Rpc rpc = new Rpc(environment, control.transport, control.dispatcher);
+        this.follower = new ViewFollower(environment, rpc, view, settings.seeds(), new ViewListener());
+        this.clock = new FollowerClock(environment, rpc, view);
+    }
+
+    public void start() {
+        follower.start();
+    }
+
+    /** Returns why requests would fail for lack of a cluster, or empty if the proxy is ready. */
+    public Optional<String> findReadinessProblem() {
+        if (!serving) {
+            return Optional.of(startProblem);
+        }
+        if (follower.isDisconnected()) {
+            return Optional.of("no member answers");
+        }
+        long upRackCount = view.getMembers().stream()
+                .filter(member -> view.isUp(member.id()) && !member.state().isStandby())
+                .map(Member::rack)
+                .distinct()
+                .count();
+        return upRackCount < 2
+                ? Optional.of("no quorum: fewer than two racks have a node that is UP")
+                : Optional.empty();
+    }
+
+    public ClusterView getClusterView() {
+        return view;
+    }
+
+    public ClusterClock getClusterClock() {
+        return clock;
+    }
+
+    public LocalHealth getHealth() {
+        return health;
+    }
+
+    /** Returns a node's estimate of the keys of the cluster. Any thread may call this method. */
+    public long getClusterKeyCount() {
+        ClusterDescription described = cluster;
+        return described == null ? 0 : described.keyCount();
+    }
+
+    /** Queries carry the time, from which a replica learns of its own pause, so the first one needs it. */
+    private void startServingIfTimeKnown() {
+        if (serving || !clock.getTime().isKnown()) {
+            return;
+        }
+        serving = true;
+        ReplicationSettings replication = ReplicationSettings.DEFAULT
+                .withRequestTimeout(settings.requestTimeout())
+                .withMaxEventTimeLead(Objects.requireNonNull(cluster).maxEventTimeLead());
+        environment.log().info("serving cluster %016x".formatted(localProcess.getClusterId()));
+        listener.onStart(dataLoops.stream()
+                .map(loop -> createCoordinator(replication, loop))
+                .toList());
+    }
+
+    /** A data loop has no connection, and so does not use its dispatcher, before its coordinator sends a request. */
+    private Coordinator createCoordinator(ReplicationSettings replication, Loop loop) {
+        return new Coordinator(
+                ReplicationContext.createForProxy(replication, localProcess, view, clock, requestHealth),
+                loop.environment,
+                loop.transport,
+                loop.dispatcher,
+                new AbsentReplica(clock, loop.environment.clock()),
+                KeyUpdateCodec.INSTANCE);
+    }
+
+    private final class ViewListener implements ViewFollower.Listener {
+        @Override
+        public ProxyReport createReport() {
+            return new ProxyReport(
+                    localProcess.getProcessId(),
+                    settings.name(),
+                    Objects.requireNonNullElse(settings.rackName(), ""),
+                    localProcess.getSupportedLevel().getNumber(),
+                    health.createReport());
+        }
+
+        @Override
+        public boolean acceptCluster(ViewReply reply) {
+            ClusterIdentity identity = reply.cluster().identity();
+            if (cluster != null) {
+                return identity.clusterId() == localProcess.getClusterId();
+            }
+            if (reply.cluster().featureLevelNumber() < FeatureLevel.OLDEST_FOR_PROXIES.getNumber()) {
+                startProblem =
+                        "the cluster is at feature level %d, and a proxy needs %d; finish the upgrade of the nodes"
+                                .formatted(
+                                        reply.cluster().featureLevelNumber(),
+                                        FeatureLevel.OLDEST_FOR_PROXIES.getNumber());
+                return false;
+            }
+            String rackName = settings.rackName();
+            if (rackName != null && !identity.rackNames().contains(rackName)) {
+                listener.onRejection("--rack must be one of %s, got '%s'".formatted(identity.rackNames(), rackName));
+                return false;
+            }
+            if (rackName != null) {
+                localProcess.setProxyRack(identity.rackNames().indexOf(rackName));
+            }
+            localProcess.setIdentity(identity.clusterId(), NodeId.NONE, 0);
+            return true;
+        }
+
+        @Override
+        public void onViewUpdated(NodeAddress source, ViewReply reply) {
+            boolean first = cluster == null;
+            cluster = reply.cluster();
+            int levelNumber = reply.cluster().featureLevelNumber();
+            // A node at a level above the supported one refuses the connection.
+            if (levelNumber > localProcess.getFeatureLevel().getNumber()
+                    && levelNumber <= localProcess.getSupportedLevel().getNumber()) {
+                localProcess.setFeatureLevel(FeatureLevel.fromNumber(levelNumber));
+            }
+            if (first) {
+                startProblem = "waiting for the time of two racks";
+                clock.start(Proxy.this::startServingIfTimeKnown);
+            }
+        }
+    }
+}
