@@ -68,7 +68,7 @@ public final class Replica implements LocalReplica {
         if (batch.getKind() == RequestKind.QUERY) {
             queries.serveBatch(batch, nowNanos + batch.getTimeoutNanos(), receiver);
         } else {
-            stores.serveBatch(batch, nowNanos, receiver);
+            stores.serveBatch(batch, nowNanos, receiver, null);
         }
     }
 
@@ -79,11 +79,17 @@ public final class Replica implements LocalReplica {
 
     private void registerHandlers(MessageDispatcher dispatcher, RequestBatch batch) {
         dispatcher.register(batch.getType(), (sender, payload) -> {
+            int sizeBytes = payload.getRemainingBytes();
             batch.decode(payload);
             if (batch.getKind() == RequestKind.QUERY) {
                 leaseGuard.checkTime(sender, TimedQuery.readTimeMillis(payload));
             }
-            serveBatch(batch, new BatchReplySender(sender, context.clusterClock(), replyBatch));
+            var receiver = new BatchReplySender(sender, context.clusterClock(), replyBatch);
+            if (batch.getKind() == RequestKind.STORE && sender.isProxy()) {
+                stores.serveBatch(batch, clock.getTimeNanos(), receiver, sender.reserveBytes(sizeBytes));
+            } else {
+                serveBatch(batch, receiver);
+            }
             batch.releaseMessage();
         });
     }

@@ -10,6 +10,7 @@ import dev.tessaline.core.replication.protocol.ReplyReceiver;
 import dev.tessaline.core.replication.protocol.ReplyStatus;
 import dev.tessaline.core.replication.protocol.RequestBatch;
 import dev.tessaline.core.replication.protocol.RequestKind;
+import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Environment;
@@ -40,6 +41,7 @@ final class StoreServer {
     private final RecordStore store;
     private final ReplyBuilder replies;
     private final QueryServer queries;
+    private final TimestampLimit proxyLimit;
     private final ArrayDeque<Commit> spareCommits = new ArrayDeque<>();
     private final long[] tokens = new long[RequestBatch.MAX_REQUEST_COUNT];
     private final long[] roundIds = new long[RequestBatch.MAX_REQUEST_COUNT];
@@ -118,15 +120,18 @@ final class StoreServer {
         this.store = store;
         this.replies = replies;
         this.queries = queries;
+        this.proxyLimit = new TimestampLimit(context, store);
     }
 
-    void serveBatch(RequestBatch batch, long nowNanos, ReplyReceiver receiver) {
+    /** @param proxyReservation the outstanding bytes of a proxy's batch, which its commit releases; null for a member's */
+    void serveBatch(RequestBatch batch, long nowNanos, ReplyReceiver receiver, @Nullable Cancellable proxyReservation) {
         Commit commit = spareCommits.poll();
         if (commit == null) {
             commit = new Commit();
         } else {
             spareBytes -= commit.records.getCapacityBytes();
         }
+        commit.proxyReservation = proxyReservation;
         commit.start(batch, nowNanos, receiver);
     }
 
@@ -135,6 +140,7 @@ final class StoreServer {
         private final PackedRecords records = new PackedRecords();
         private final List<StoreAttempt> attempts = new ArrayList<>();
         private @Nullable ReplyReceiver receiver;
+        private @Nullable Cancellable proxyReservation;
         private int count;
         private long endPosition;
         private long startNanos;
@@ -202,6 +208,9 @@ final class StoreServer {
                     || context.loadFence().refusesWrite(request.getToken(), record.getTimestampMicros())) {
                 return ReplyStatus.STORAGE_FAILED;
             }
+            if (proxyReservation != null && proxyLimit.isExceededBy(record, getAdvertisedTimeMillis())) {
+                return ReplyStatus.STORAGE_FAILED;
+            }
             if (request.getDeadlineMillis() != ReplicaRequest.NO_DEADLINE
                     && request.hasWrongExpiry(getAdvertisedTimeMillis())) {
                 return ReplyStatus.DEADLINE_PASSED;
@@ -228,6 +237,10 @@ final class StoreServer {
         @Override
         public void onComplete(@Nullable Exception failure) {
             ReplyReceiver destination = Objects.requireNonNull(receiver);
+            if (proxyReservation != null) {
+                proxyReservation.cancel();
+                proxyReservation = null;
+            }
             context.health()
                     .addEvents(
                             RequestHealth.Stage.LOCAL_STORE,
