@@ -144,6 +144,7 @@ public final class AuditCommand implements Callable<Integer> {
     private void recordScenario(Recording recording, AuditScenario chosen) throws IOException, InterruptedException {
         try (Testbed testbed =
                 new Testbed(createClusterSettings(), new LoopbackHosts(0), CLUSTER_SIZE, chosen.getTestbedFeatures())) {
+            testbed.startProxies(chosen.getProxyCount());
             AuditedCluster audit = new AuditedCluster(testbed, recording, new BulkKeys(recording, bulkKeyCount));
             Traffic traffic = new Traffic(recording, audit::getAddresses);
             traffic.startStandardClients(bulkKeyCount, new CommandMix(recording, chosen.getReportLead()));

@@ -28,6 +28,7 @@ enum AuditScenario {
     PARTITIONS,
     CONFLICTS,
     BACKUPS,
+    PROXIES,
     UPGRADE;
 
     void injectFaults(AuditedCluster audit) throws IOException, InterruptedException {
@@ -50,6 +51,7 @@ enum AuditScenario {
             case PARTITIONS -> TopologyScenarios.runPartitions(audit);
             case CONFLICTS -> new ConflictScenario(audit).injectFaults();
             case BACKUPS -> new BackupScenario(audit).injectFaults();
+            case PROXIES -> new ProxyScenario(audit).injectFaults();
             case UPGRADE -> new UpgradeScenario(audit).injectFaults();
         }
     }
@@ -60,7 +62,14 @@ enum AuditScenario {
                 .contains(this);
     }
 
+    int getProxyCount() {
+        return this == PROXIES ? 3 : 0;
+    }
+
     Set<TestbedFeature> getTestbedFeatures() {
+        if (this == PROXIES) {
+            return EnumSet.allOf(TestbedFeature.class);
+        }
         return getMaxTimeError().isPositive()
                 ? Set.of(TestbedFeature.NETWORK, TestbedFeature.CLOCKS)
                 : Set.of(TestbedFeature.NETWORK);

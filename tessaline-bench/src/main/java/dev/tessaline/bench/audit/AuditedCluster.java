@@ -58,10 +58,10 @@ final class AuditedCluster {
         this.testbed = testbed;
         this.cluster = testbed.getCluster();
         this.recording = recording;
-        this.addresses = cluster.getAddresses();
+        this.addresses = cluster.getClientAddresses();
     }
 
-    /** Returns the nodes that clients use, including those that are down or joining. Thread-safe. */
+    /** Returns the proxies, or else the nodes that clients use, including those that are down or joining. Thread-safe. */
     List<NodeAddress> getAddresses() {
         return addresses;
     }
@@ -88,7 +88,7 @@ final class AuditedCluster {
         for (NodeProcess node : nodes) {
             node.start();
         }
-        addresses = cluster.getAddresses();
+        addresses = cluster.getClientAddresses();
         for (NodeProcess node : nodes) {
             node.waitUntilListening(TIMEOUT);
         }
@@ -134,7 +134,7 @@ final class AuditedCluster {
         NodeProcess node = cluster.addNode(LocalCluster.RACKS.get(rackIndex));
         recording.logEvent("join " + node);
         node.start();
-        addresses = cluster.getAddresses();
+        addresses = cluster.getClientAddresses();
         return node;
     }
 
@@ -142,8 +142,9 @@ final class AuditedCluster {
     void restoreCluster() throws IOException, InterruptedException {
         cluster.startStoppedNodes();
         cluster.waitUntilSettled(TIMEOUT);
-        addresses = cluster.getAddresses();
-        ClusterStatus status = NodeHttp.fetchStatus(addresses.getFirst()).orElseThrow();
+        addresses = cluster.getClientAddresses();
+        ClusterStatus status =
+                NodeHttp.fetchStatus(cluster.getNode(0).getAddress()).orElseThrow();
         int restartCount = 0;
         for (NodeProcess node : cluster.getNodes()) {
             Incarnation current = new Incarnation(
@@ -179,7 +180,7 @@ final class AuditedCluster {
 
     long sumMetric(String name) throws InterruptedException {
         double sum = 0;
-        for (NodeAddress address : addresses) {
+        for (NodeAddress address : cluster.getAddresses()) {
             sum += NodeHttp.fetchMetric(address, name);
         }
         return Math.round(sum);
@@ -201,7 +202,10 @@ final class AuditedCluster {
     }
 
     void expectServedWithoutFault() throws IOException, InterruptedException {
-        expectServed("no fault is active", cluster.getNodes(), () -> sleepSeconds(10));
+        expectServed(
+                "no fault is active",
+                cluster.getProxies().isEmpty() ? cluster.getNodes() : cluster.getProxies(),
+                () -> sleepSeconds(10));
     }
 
     /** Expects an error reply within the request timeout for every call to {@code nodes} during the next seconds. */

@@ -1,5 +1,6 @@
 package dev.tessaline.bench.audit;
 
+import dev.tessaline.checker.conditional.KeyCommand;
 import dev.tessaline.checker.conditional.KeyReply;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,17 @@ record Call(
 
     boolean isDelete() {
         return command.equals("DEL");
+    }
+
+    boolean isConditionalWrite() {
+        KeyCommand update = access.update();
+        return isDelete()
+                || access.type() == Access.Type.UPDATE
+                || (update != null && (update.condition() != KeyCommand.Condition.NONE || update.returnsOldValue()));
+    }
+
+    boolean isTimeout() {
+        return result.equals("UNCERTAIN") || result.equals("NOQUORUM");
     }
 
     Call withReply(KeyReply newReply) {

@@ -1,6 +1,5 @@
 package dev.tessaline.bench.audit;
 
-import dev.tessaline.checker.conditional.KeyCommand;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -36,14 +35,14 @@ final class LostRaces {
 
     private boolean isLostWrite(Call call) {
         if (!call.result().equals("UNCERTAIN")
-                || !isConditionalWrite(call)
+                || !call.isConditionalWrite()
                 || getDurationMicros(call) >= MAX_DURATION_MICROS) {
             return false;
         }
         boolean outlastsLead = getDurationMicros(call) >= MIN_BALLOT_LEAD_MICROS;
         return listOverlappingCalls(call).stream()
                 .filter(other ->
-                        other.pipelineId() != call.pipelineId() && !other.isRead() && !isConditionalWrite(other))
+                        other.pipelineId() != call.pipelineId() && !other.isRead() && !other.isConditionalWrite())
                 .anyMatch(blind -> outlastsLead || blind.access().eventTimeMillis() > blind.startMicros() / 1000);
     }
 
@@ -55,12 +54,5 @@ final class LostRaces {
 
     private static long getDurationMicros(Call call) {
         return call.endMicros() - call.startMicros();
-    }
-
-    private static boolean isConditionalWrite(Call call) {
-        KeyCommand update = call.access().update();
-        return call.isDelete()
-                || call.access().type() == Access.Type.UPDATE
-                || (update != null && (update.condition() != KeyCommand.Condition.NONE || update.returnsOldValue()));
     }
 }

@@ -68,6 +68,13 @@ final class ScenarioCommand extends FaultTestCommand {
             description = "Limit of each node's log writes after the preload, in MB/s; 0 for none.")
     int diskMegabytesPerSecond;
 
+    @Option(
+            names = "--health-check-ms",
+            paramLabel = "MILLIS",
+            description =
+                    "Choose the listed nodes by polling /ready, as a load balancer does; 0 avoids each node before its fault.")
+    int healthCheckMillis;
+
     ScenarioCommand() {
         super(Workload.createFleet(100_000), RespSettings.DEFAULT.withRouting(RespSettings.Routing.LISTED_SLOTS));
     }
@@ -87,6 +94,7 @@ final class ScenarioCommand extends FaultTestCommand {
             throw new IllegalArgumentException("new-cluster must be the first scenario, got " + scenarios);
         }
         Arguments.checkRange("--hold", holdSeconds, 1, RateOptions.MAX_SECONDS);
+        Arguments.checkRange("--health-check-ms", healthCheckMillis, 0, 60_000);
         Arguments.checkRange("--warm-up", warmUpSeconds, 0, RateOptions.MAX_SECONDS);
     }
 
@@ -98,8 +106,10 @@ final class ScenarioCommand extends FaultTestCommand {
     @Override
     List<String> runEvents(Testbed testbed, RespDriver driver, LoadGenerator generator, Pacing pacing)
             throws IOException, InterruptedException {
-        // Clients that follow the slot map alone reach a returned or new node only after the cluster has settled.
-        boolean unsteered = resp.toSettings().routing() == RespSettings.Routing.SLOTS;
+        // Clients that the scenario does not steer reach a returned or new node only after the cluster has settled.
+        boolean unsteered = resp.toSettings().routing() == RespSettings.Routing.SLOTS
+                || healthCheckMillis > 0
+                || !testbed.getCluster().getProxies().isEmpty();
         ScenarioRunner.Settings settings = new ScenarioRunner.Settings(
                 pacing,
                 Duration.ofSeconds(warmUpSeconds),
@@ -107,6 +117,7 @@ final class ScenarioCommand extends FaultTestCommand {
                 Duration.ofSeconds(outageSeconds > 0 ? outageSeconds : holdSeconds),
                 Duration.ofSeconds(unsteered ? holdSeconds : 0),
                 Duration.ofSeconds(settleTimeoutSeconds),
+                Duration.ofMillis(healthCheckMillis),
                 new LinkCapacity(slowLinkMegabitsPerSecond, 0),
                 diskMegabytesPerSecond,
                 intermediateLaunchers);

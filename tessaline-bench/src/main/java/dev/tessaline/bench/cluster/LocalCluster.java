@@ -28,6 +28,7 @@ public final class LocalCluster implements AutoCloseable {
     private final NodeHosts hosts;
     private final List<NodeProcess> allNodes = new CopyOnWriteArrayList<>();
     private final List<AdminCommand> commands = new CopyOnWriteArrayList<>();
+    private final List<NodeProcess> proxies = new CopyOnWriteArrayList<>();
     private final List<NodeProcess> members = new ArrayList<>();
     private final Thread shutdownHook = new Thread(this::killProcesses);
 
@@ -93,6 +94,17 @@ public final class LocalCluster implements AutoCloseable {
         return getNodesExcept(excluded).stream().map(NodeProcess::getAddress).toList();
     }
 
+    public List<NodeProcess> getProxies() {
+        return List.copyOf(proxies);
+    }
+
+    /** Returns the addresses of the proxies, or of the members if there is none. */
+    public List<NodeAddress> getClientAddresses() {
+        return proxies.isEmpty()
+                ? getAddresses()
+                : proxies.stream().map(NodeProcess::getAddress).toList();
+    }
+
     public long getCpuNanos() {
         return allNodes.stream().mapToLong(NodeProcess::getCpuNanos).sum();
     }
@@ -115,10 +127,15 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Defines a proxy in {@code rack} without starting it. It takes only the flags of {@link NodeProcess#setOption}. */
     public NodeProcess addProxy(String rack) throws IOException, InterruptedException {
-        int index = allNodes.size();
-        NodeProcess proxy = new NodeProcess("p" + (index + 1), rack, hosts.createHost(index), settings, this::getSeeds);
+        return addProxy(rack, hosts.createHost(allNodes.size()));
+    }
+
+    /** The proxy runs on the CPUs of this process, as beside an application. */
+    public NodeProcess addProxy(String rack, NodeHosts.Host host) {
+        NodeProcess proxy = new NodeProcess("p" + (allNodes.size() + 1), rack, host, settings, this::getSeeds);
         proxy.setProxyRole();
         allNodes.add(proxy);
+        proxies.add(proxy);
         return proxy;
     }
 

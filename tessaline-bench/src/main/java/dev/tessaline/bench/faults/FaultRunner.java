@@ -82,7 +82,7 @@ public final class FaultRunner {
             FaultKind kind = chooseKind();
             if (round.injectFault(kind)) {
                 faultCounts.merge(kind, 1, Integer::sum);
-                driver.setHosts(testbed.getCluster().getAddresses());
+                driver.setHosts(testbed.getCluster().getClientAddresses());
             }
             boolean move = kind == FaultKind.JOIN || kind == FaultKind.LEAVE;
             schedule.advanceBy(Duration.ofMillis(random.nextInt(move ? MAX_GAP_AFTER_MOVE_MILLIS : MAX_GAP_MILLIS)));
@@ -90,7 +90,7 @@ public final class FaultRunner {
         schedule.runRemainingActions();
         double faultEndSeconds = generator.getElapsedSeconds();
         round.waitUntilSettled(settings.settleTimeout());
-        driver.setHosts(testbed.getCluster().getAddresses());
+        driver.setHosts(testbed.getCluster().getClientAddresses());
         printEvent("settled after %.1f s with %s"
                 .formatted(
                         generator.getElapsedSeconds() - faultEndSeconds,

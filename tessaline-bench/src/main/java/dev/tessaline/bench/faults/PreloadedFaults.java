@@ -40,7 +40,10 @@ public final class PreloadedFaults implements NodeHosts {
 
     @Override
     public Host createHost(int nodeIndex) throws IOException, InterruptedException {
-        Host host = hosts.createHost(nodeIndex);
+        return addLibraries(hosts.createHost(nodeIndex));
+    }
+
+    Host addLibraries(Host host) throws IOException {
         setClockOffset(host.address(), Duration.ZERO);
         return host.appendPrefix(List.of(
                 "env",

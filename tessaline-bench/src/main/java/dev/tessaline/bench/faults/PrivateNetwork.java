@@ -27,6 +27,7 @@ public final class PrivateNetwork implements NodeHosts, AutoCloseable {
     private static final String MARKER_VARIABLE = "TESSALINE_BENCH_PRIVATE_NETWORK";
     private static final String ROUTER_ADDRESS = "10.213.0.1";
     private static final int HOSTS_PER_SUBNET = 250;
+    private static final String UNUSED_MAC_ADDRESS = "02:00:00:00:00:01";
     private static final int CLIENT_PORT = 7379;
 
     /** A new namespace inherits this setting, and with any other value the links here may never resolve their peers. */
@@ -79,6 +80,7 @@ public final class PrivateNetwork implements NodeHosts, AutoCloseable {
         ProcessBuilder builder = new ProcessBuilder(arguments).inheritIO();
         builder.environment().put(MARKER_VARIABLE, "1");
         builder.environment().put("TESSALINE_CLUSTER_SECRET", UUID.randomUUID().toString());
+        builder.environment().put("TESSALINE_PROXY_SECRET", UUID.randomUUID().toString());
         Process process = builder.start();
         Runtime.getRuntime().addShutdownHook(new Thread(process::destroy));
         return process.waitFor();
@@ -118,6 +120,23 @@ public final class PrivateNetwork implements NodeHosts, AutoCloseable {
 
     public void restoreLink(NodeProcess node) throws IOException, InterruptedException {
         limitLink(node, defaultCapacity);
+    }
+
+    /** Silently drops every packet to and from {@code node}, also those of clients, by giving them a wrong link address. */
+    public void disconnectNode(NodeProcess node) throws IOException, InterruptedException {
+        changeNeighbours(node, "neigh replace %s dev %s nud permanent lladdr " + UNUSED_MAC_ADDRESS);
+    }
+
+    public void reconnectNode(NodeProcess node) throws IOException, InterruptedException {
+        changeNeighbours(node, "neigh delete %s dev %s");
+    }
+
+    /** Runs {@code commandFormat} at both ends of the node's link, with the other end's address and the device. */
+    private void changeNeighbours(NodeProcess node, String commandFormat) throws IOException, InterruptedException {
+        String host = node.getAddress().host();
+        Link link = Objects.requireNonNull(linksByHost.get(host));
+        runIpCommands(List.of(), List.of(commandFormat.formatted(host, link.device())));
+        runIpCommands(link.enterNamespace(), List.of(commandFormat.formatted(ROUTER_ADDRESS, "eth0")));
     }
 
     /** Returns the bytes that each direction of each link has carried. */

@@ -2,6 +2,7 @@ package dev.tessaline.bench.faults;
 
 import dev.tessaline.bench.cluster.ClusterSettings;
 import dev.tessaline.bench.cluster.LocalCluster;
+import dev.tessaline.bench.cluster.LoopbackHosts;
 import dev.tessaline.bench.cluster.NodeHosts;
 import dev.tessaline.bench.cluster.NodeProcess;
 import java.io.IOException;
@@ -40,6 +41,19 @@ public final class Testbed implements AutoCloseable {
         preloadedFaults =
                 new PreloadedFaults(network == null ? loopbackHosts : network, settings.directory(), features);
         cluster = LocalCluster.start(settings, preloadedFaults, nodeCount);
+    }
+
+    /** Starts proxies on loopback, assigned to the racks in turn, and waits until they serve. */
+    public void startProxies(int proxyCount) throws IOException, InterruptedException {
+        NodeHosts hosts = new LoopbackHosts(0);
+        for (int index = 0; index < proxyCount; index++) {
+            String rack = LocalCluster.RACKS.get(index % LocalCluster.RACKS.size());
+            cluster.addProxy(rack, preloadedFaults.addLibraries(hosts.createHost(index)))
+                    .start();
+        }
+        for (NodeProcess proxy : cluster.getProxies()) {
+            proxy.waitUntilReady(LocalCluster.START_TIMEOUT);
+        }
     }
 
     public LocalCluster getCluster() {

@@ -8,6 +8,7 @@ import dev.tessaline.bench.load.Workload;
 import dev.tessaline.bench.report.RunOptions;
 import dev.tessaline.bench.resp.RespDriver;
 import dev.tessaline.bench.resp.RespSettings;
+import dev.tessaline.core.runtime.Arguments;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.Set;
@@ -19,6 +20,8 @@ import picocli.CommandLine.Spec;
 
 /** The options and the life cycle of every command that sends checked load to a {@link Testbed} of its own. */
 public final class TestbedOptions {
+    private static final int MAX_PROXY_COUNT = 500;
+
     /** The phases of a run. */
     public interface Script {
         void run(Testbed testbed, RespDriver driver, LoadGenerator generator) throws IOException, InterruptedException;
@@ -46,6 +49,12 @@ public final class TestbedOptions {
             description = "Limit of each node's link in packets of up to 64 KiB, each way; 0 for none.")
     int packetsPerSecond;
 
+    @Option(
+            names = "--proxies",
+            paramLabel = "COUNT",
+            description = "Start this many proxies on the generator's CPUs, and send all requests to them in turn.")
+    int proxyCount;
+
     private boolean historyRecorded;
 
     public TestbedOptions(ClusterOptions cluster, RunOptions run) {
@@ -70,6 +79,7 @@ public final class TestbedOptions {
     public int runScript(
             Set<TestbedFeature> features, int joinerCount, Workload workload, RespSettings respSettings, Script script)
             throws IOException, InterruptedException {
+        Arguments.checkRange("--proxies", proxyCount, 0, MAX_PROXY_COUNT);
         LinkCapacity capacity = new LinkCapacity(megabitsPerSecond, packetsPerSecond);
         if ((features.contains(TestbedFeature.NETWORK) || capacity.isLimited()) && !PrivateNetwork.isEntered()) {
             return PrivateNetwork.runInside(Objects.requireNonNull(commandSpec));
@@ -80,7 +90,7 @@ public final class TestbedOptions {
         }
         try (Testbed testbed = new Testbed(
                         settings, cluster.createLoopbackHosts(), cluster.getNodeCount(), features, capacity);
-                RespDriver driver = RespDriver.connect(testbed.getCluster().getAddresses(), respSettings)) {
+                RespDriver driver = connectDriver(testbed, respSettings)) {
             LoadReport report = run.runScript(driver, workload, generator -> {
                 generator.measureServerCpu(testbed.getCluster()::getCpuNanos);
                 script.run(testbed, driver, generator);
@@ -93,5 +103,12 @@ public final class TestbedOptions {
         ClusterOptions.deleteDataDirectories(settings);
         System.out.println("Passed.");
         return 0;
+    }
+
+    private RespDriver connectDriver(Testbed testbed, RespSettings settings) throws IOException, InterruptedException {
+        testbed.startProxies(proxyCount);
+        return RespDriver.connect(
+                testbed.getCluster().getClientAddresses(),
+                proxyCount > 0 ? settings.withRouting(RespSettings.Routing.PLAIN) : settings);
     }
 }

@@ -32,6 +32,19 @@ final class CrashScenarios {
         killAndRestart("node", List.of(cluster.getNode(0)));
     }
 
+    /** The node's machine loses power, so no connection is closed or refused. */
+    void killNodeSilently() throws IOException, InterruptedException {
+        NodeProcess node = cluster.getNode(0);
+        load.avoidNodes(List.of(node));
+        load.beginEvent("node silent", LatencyTarget.FAULT);
+        testbed.getNetwork().disconnectNode(node);
+        node.kill();
+        load.holdOutage();
+        load.expectNoFailures("node silent");
+        testbed.getNetwork().reconnectNode(node);
+        restartNodes("silent node");
+    }
+
     void killRack() throws IOException, InterruptedException {
         killAndRestart("rack", getRack(1));
     }
@@ -85,6 +98,10 @@ final class CrashScenarios {
         NodeProcess.killAll(nodes);
         load.holdOutage();
         load.expectNoFailures(label + " killed");
+        restartNodes(label);
+    }
+
+    private void restartNodes(String label) throws IOException, InterruptedException {
         load.beginEvent(label + " returns", LatencyTarget.RESTART);
         load.restartAndSettle();
         load.expectNoFailures(label + " restarts");

@@ -49,6 +49,16 @@ final class DegradationScenarios {
         awaitRecovery("partition heals");
     }
 
+    /** Unlike an isolated node, it loses its clients too. */
+    void disconnectNode() throws IOException, InterruptedException {
+        NodeProcess node = beginFault("node disconnected");
+        testbed.getNetwork().disconnectNode(node);
+        load.hold();
+        load.expectNoFailures("node disconnected");
+        testbed.getNetwork().reconnectNode(node);
+        awaitRecovery("node reconnects");
+    }
+
     void slowDisk() throws IOException, InterruptedException {
         NodeAddress address = beginFault("disk slow").getAddress();
         testbed.getPreloadedFaults().delaySyncs(address);

@@ -10,12 +10,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The events of a run whose latency has a target. A miss is printed and does not fail the run, since it depends on the machine. */
 final class LatencyEvents {
+    /** The worst second of an event should have at most this p99, or twice the steady one. */
+    private static final double MAX_P99_MILLIS = 10;
+
     private record Event(String name, LatencyTarget target, double startSeconds) {}
 
     private record EndedEvent(Event event, double endSeconds) {}
 
     private final LoadGenerator generator;
     private final List<EndedEvent> endedEvents = new ArrayList<>();
+    private final List<String> summaryRows = new ArrayList<>();
     private @Nullable Event openEvent;
 
     LatencyEvents(LoadGenerator generator) {
@@ -50,7 +54,31 @@ final class LatencyEvents {
             System.out.printf(
                     "RESULT %s: %s%n",
                     event.name(), event.target().formatResult(timeline, event.startSeconds(), endSeconds, steady));
+            summaryRows.add(formatSummary(event, timeline, endSeconds, steady));
         }
         endedEvents.clear();
+    }
+
+    /** Prints what clients saw of each event, from its first second on. */
+    void printSummary() {
+        summaryRows.forEach(System.out::println);
+    }
+
+    private static String formatSummary(Event event, Timeline timeline, double endSeconds, LatencySummary steady) {
+        double worstMillis = timeline.splitIntoWindows(event.startSeconds(), endSeconds, 1).stream()
+                .mapToDouble(window -> window.latency().count() == 0
+                        ? LatencySummary.FAILED
+                        : window.latency().p99Millis())
+                .max()
+                .orElse(0);
+        long failureCount =
+                timeline.mergePoints(event.startSeconds(), endSeconds).failureCount();
+        boolean met = failureCount == 0 && worstMillis <= Math.max(MAX_P99_MILLIS, 2 * steady.p99Millis());
+        return "SUMMARY %s: failed %d, worst second's p99 %s, %s"
+                .formatted(
+                        event.name(),
+                        failureCount,
+                        LatencySummary.formatPercentile("%.1f ms", worstMillis),
+                        met ? "met" : "MISSED");
     }
 }

@@ -8,6 +8,7 @@ import java.util.Set;
 public enum Scenario {
     CHURN,
     KILL_NODE,
+    SILENT_DEATH,
     KILL_RACK,
     TWO_REPLICAS_DOWN,
     KILL_ALL,
@@ -17,6 +18,7 @@ public enum Scenario {
     REPLACE_NODE,
     PAUSE_NODE,
     ISOLATE_NODE,
+    DISCONNECT_NODE,
     SLOW_DISK,
     ROLLING_RESTART,
     UPGRADE,
@@ -44,7 +46,7 @@ public enum Scenario {
 
     public Set<TestbedFeature> getTestbedFeatures() {
         return switch (this) {
-            case ISOLATE_NODE, SLOW_LINK -> Set.of(TestbedFeature.NETWORK);
+            case SILENT_DEATH, ISOLATE_NODE, DISCONNECT_NODE, SLOW_LINK -> Set.of(TestbedFeature.NETWORK);
             case SLOW_DISK -> Set.of(TestbedFeature.SLOW_SYNC);
             default -> Set.of();
         };

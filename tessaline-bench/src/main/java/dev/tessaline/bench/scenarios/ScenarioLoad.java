@@ -8,12 +8,15 @@ import dev.tessaline.bench.load.LatencyTarget;
 import dev.tessaline.bench.load.LoadGenerator;
 import dev.tessaline.bench.load.PhaseResult;
 import dev.tessaline.bench.resp.RespDriver;
+import dev.tessaline.core.ring.NodeAddress;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The load of a scenario: where clients send it, and what each of its phases must show. */
 final class ScenarioLoad {
@@ -32,6 +35,8 @@ final class ScenarioLoad {
     /** The addresses of the nodes at which requests may fail. */
     private Set<String> affectedTargets = Set.of();
 
+    private @Nullable HealthChecker healthChecker;
+
     ScenarioLoad(
             ScenarioRunner.Settings settings,
             LocalCluster cluster,
@@ -49,13 +54,23 @@ final class ScenarioLoad {
         return List.copyOf(problems);
     }
 
+    void startHealthChecks() {
+        if (settings.healthCheckInterval().isPositive()) {
+            healthChecker = new HealthChecker(driver, settings.healthCheckInterval(), cluster.getClientAddresses());
+            healthChecker.start();
+        }
+    }
+
     void start() {
         generator.startLoad(settings.pacing());
     }
 
     void stop() {
         checkNoFailures(generator.stopLoad("steady"));
-        driver.setHosts(cluster.getAddresses());
+        if (healthChecker != null) {
+            healthChecker.close();
+        }
+        driver.setHosts(cluster.getClientAddresses());
     }
 
     void hold() throws InterruptedException {
@@ -75,11 +90,21 @@ final class ScenarioLoad {
         events.endEvent();
     }
 
-    /** Excuses failures at {@code nodes}. Unless clients follow the slot map alone, they use only the other present members. */
+    /**
+     * Excuses failures at {@code nodes}. Unless clients follow the slot map alone, proxies or health checks, they use only the
+     * other present members.
+     */
     void avoidNodes(List<NodeProcess> nodes) throws InterruptedException {
-        affectedTargets =
-                nodes.stream().map(node -> node.getAddress().toString()).collect(Collectors.toSet());
-        driver.setHosts(cluster.getAddressesExcept(nodes));
+        affectedTargets = nodes.stream()
+                .map(NodeProcess::getAddress)
+                .flatMap(address -> Stream.of(address, new NodeAddress(address.host(), address.getClusterPort())))
+                .map(NodeAddress::toString)
+                .collect(Collectors.toSet());
+        if (healthChecker != null) {
+            healthChecker.setNodes(cluster.getClientAddresses());
+        } else if (cluster.getProxies().isEmpty()) {
+            driver.setHosts(cluster.getAddressesExcept(nodes));
+        }
         Thread.sleep(DRAIN_DURATION);
     }
 

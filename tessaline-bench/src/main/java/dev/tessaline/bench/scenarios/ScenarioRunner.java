@@ -35,6 +35,7 @@ public final class ScenarioRunner {
      * @param holdDuration the length of each phase in which nothing changes
      * @param outageDuration the time that a killed node or rack stays down
      * @param recoveryDuration the time for which an event is still measured after the cluster has settled
+     * @param healthCheckInterval if positive, a {@link HealthChecker} chooses the nodes instead of the scenario
      * @param diskMegabytesPerSecond the limit of every node's disk after the preload, or 0
      */
     public record Settings(
@@ -44,6 +45,7 @@ public final class ScenarioRunner {
             Duration outageDuration,
             Duration recoveryDuration,
             Duration settleTimeout,
+            Duration healthCheckInterval,
             LinkCapacity slowLink,
             int diskMegabytesPerSecond,
             List<String> intermediateLaunchers) {}
@@ -68,6 +70,7 @@ public final class ScenarioRunner {
         }
         prepareCluster();
         ResourceUse start = ResourceUse.read(testbed);
+        load.startHealthChecks();
         load.start();
         // Shows how far single seconds exceed the steady p99 on this machine without any event.
         events.beginEvent("no fault", LatencyTarget.RESTART);
@@ -94,6 +97,7 @@ public final class ScenarioRunner {
         }
         load.stop();
         load.printFailures();
+        events.printSummary();
         return load.getProblems();
     }
 
@@ -133,6 +137,7 @@ public final class ScenarioRunner {
         switch (scenario) {
             case CHURN -> membership.joinFiveWhileTwoLeave();
             case KILL_NODE -> crashes.killNode();
+            case SILENT_DEATH -> crashes.killNodeSilently();
             case KILL_RACK -> crashes.killRack();
             case TWO_REPLICAS_DOWN -> crashes.killTwoReplicas();
             case KILL_ALL -> crashes.killAllNodes();
@@ -143,6 +148,7 @@ public final class ScenarioRunner {
             case REBALANCE -> membership.rebalanceWithInterruption();
             case PAUSE_NODE -> degradations.pauseNode();
             case ISOLATE_NODE -> degradations.isolateNode();
+            case DISCONNECT_NODE -> degradations.disconnectNode();
             case SLOW_DISK -> degradations.slowDisk();
             case SLOW_LINK -> degradations.slowLink(settings.slowLink());
             case SLOW_CPU -> degradations.slowCpu();
