@@ -1,6 +1,5 @@
 package dev.tessaline.server.process;
 
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.node.Node;
 import dev.tessaline.core.node.admin.HealthMonitor;
@@ -28,6 +27,7 @@ import dev.tessaline.server.monitoring.PrometheusMetrics;
 import dev.tessaline.server.monitoring.RecentActivity;
 import dev.tessaline.server.resp.NodeStatistics;
 import dev.tessaline.server.resp.RespServer;
+import dev.tessaline.server.resp.slots.AdvertisedPorts;
 import dev.tessaline.server.resp.slots.SlotHints;
 import dev.tessaline.server.storage.StorageEngine;
 import dev.tessaline.server.storage.directory.DiskProof;
@@ -291,7 +291,7 @@ final class NodeRuntime {
                             network,
                             network.getControlEndpoint(),
                             localProcess.getNodeId(),
-                            () -> localProcess.isActive(FeatureLevel.LEVEL_5)),
+                            () -> AdvertisedPorts.select(localProcess, clock.getWallTimeMicros())),
                     IntStream.range(0, loops.getDataLoops().size())
                             .mapToObj(node::getCoordinator)
                             .toList());

@@ -9,6 +9,7 @@ import dev.tessaline.core.ring.TestClusterView;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.server.resp.TestServer.Client;
 import dev.tessaline.server.resp.session.RespSettings;
+import dev.tessaline.server.resp.slots.AdvertisedPorts;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.BitSet;
@@ -51,12 +52,14 @@ class RedirectTest {
 
     @Test
     void mapNamesTheClusterPortsOnceAllMembersHaveOne() throws IOException {
-        node.upgraded = false;
+        node.ports = AdvertisedPorts.CLIENT_PORT;
         for (String command : List.of("CLUSTER SLOTS", "CLUSTER SHARDS", "CLUSTER NODES")) {
             assertThat(client.runInline(command)).contains(":7001").doesNotContain(":10001");
         }
 
-        node.upgraded = true;
+        node.ports = AdvertisedPorts.TRANSITION;
+        assertThat(client.runInline("CLUSTER NODES")).contains(":10001@8001 master ", ":7001@8001 slave ");
+        node.ports = AdvertisedPorts.CLUSTER_PORT;
 
         for (String command : List.of("CLUSTER SHARDS", "CLUSTER NODES")) {
             assertThat(client.runInline(command)).contains(":10001").doesNotContain(":7001");

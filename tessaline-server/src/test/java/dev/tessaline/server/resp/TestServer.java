@@ -12,6 +12,7 @@ import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.session.Passwords;
 import dev.tessaline.server.resp.session.RespSettings;
+import dev.tessaline.server.resp.slots.AdvertisedPorts;
 import dev.tessaline.server.resp.slots.SlotHints;
 import dev.tessaline.server.transport.EventLoops;
 import dev.tessaline.server.transport.PeerNetwork;
@@ -60,8 +61,7 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
 
     volatile Set<NodeAddress> disconnectedPeers = Set.of();
 
-    /** Whether all members have a cluster port. */
-    volatile boolean upgraded = true;
+    volatile AdvertisedPorts ports = AdvertisedPorts.CLUSTER_PORT;
 
     TestServer(RespSettings settings) throws IOException {
         AdminHandler echoSubcommand =
@@ -89,7 +89,7 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
                 this,
                 endpoint,
                 cluster.getMembers().getFirst().id(),
-                () -> upgraded);
+                () -> ports);
         runOnControlLoop(() -> server.startServing(inputs, List.of(service)));
     }
 

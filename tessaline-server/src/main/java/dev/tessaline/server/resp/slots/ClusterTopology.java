@@ -27,23 +27,18 @@ public final class ClusterTopology {
     private final SlotMap slotMap;
     private final List<Member> availableMembers;
     private final Member local;
-    private final boolean advertisesClusterPort;
+    private final AdvertisedPorts ports;
     private final Map<String, Reply> encodedReplies = new HashMap<>();
 
-    ClusterTopology(SlotMap slotMap, List<Member> availableMembers, Member local, boolean advertisesClusterPort) {
-        this.advertisesClusterPort = advertisesClusterPort;
+    ClusterTopology(SlotMap slotMap, List<Member> availableMembers, Member local, AdvertisedPorts ports) {
+        this.ports = ports;
         this.slotMap = slotMap;
         this.availableMembers = availableMembers;
         this.local = local;
     }
 
-    /** Until all members have a cluster port, the maps of all releases name the plain one. */
-    static int getClientPort(NodeAddress address, boolean advertisesClusterPort) {
-        return advertisesClusterPort ? address.getClusterPort() : address.port();
-    }
-
-    boolean advertisesClusterPort() {
-        return advertisesClusterPort;
+    AdvertisedPorts getPorts() {
+        return ports;
     }
 
     public Reply getLocalId() {
@@ -79,6 +74,9 @@ public final class ClusterTopology {
                     new StringBuilder(availableMembers.contains(local) ? "" : describeNode(local, List.of()));
             availableMembers.forEach(
                     member -> text.append(describeNode(member, runsByNode.getOrDefault(member.id(), List.of()))));
+            if (ports == AdvertisedPorts.TRANSITION) {
+                availableMembers.forEach(member -> text.append(describeClientPort(member)));
+            }
             return Reply.ofVerbatim(text.toString());
         });
     }
@@ -118,10 +116,11 @@ public final class ClusterTopology {
         List<Reply> fields = new ArrayList<>(List.of(
                 Reply.ofInteger(run.firstSlot()),
                 Reply.ofInteger(run.lastSlot()),
-                Reply.ofArray(host, Reply.ofInteger(getClientPort(node)), Reply.ofText(formatId(node)))));
-        if (firstOfNode && advertisesClusterPort) {
-            fields.add(Reply.ofArray(
-                    host, Reply.ofInteger(node.address().port()), Reply.ofText(node.id() + REPLICA_ID_PADDING)));
+                Reply.ofArray(
+                        host, Reply.ofInteger(ports.getMasterPort(node.address())), Reply.ofText(formatId(node)))));
+        if (firstOfNode && ports != AdvertisedPorts.CLIENT_PORT) {
+            fields.add(
+                    Reply.ofArray(host, Reply.ofInteger(node.address().port()), Reply.ofText(formatReplicaId(node))));
         }
         return Reply.ofArray(fields);
     }
@@ -130,7 +129,7 @@ public final class ClusterTopology {
         Member member = runs.getFirst().node();
         Reply node = Reply.ofMap(List.of(
                 Map.entry("id", Reply.ofText(formatId(member))),
-                Map.entry("port", Reply.ofInteger(getClientPort(member))),
+                Map.entry("port", Reply.ofInteger(ports.getMasterPort(member.address()))),
                 Map.entry("ip", Reply.ofText(member.address().host())),
                 Map.entry("endpoint", Reply.ofText(member.address().host())),
                 Map.entry("role", Reply.ofText("master")),
@@ -152,15 +151,27 @@ public final class ClusterTopology {
                         .formatted(
                                 formatId(member),
                                 address.host(),
-                                getClientPort(member),
+                                ports.getMasterPort(member.address()),
                                 address.getPeerPort(),
                                 flags,
                                 slots)
                 + "\n";
     }
 
-    private int getClientPort(Member member) {
-        return getClientPort(member.address(), advertisesClusterPort);
+    private static String describeClientPort(Member member) {
+        NodeAddress address = member.address();
+        return "%s %s:%d@%d slave %s 0 0 0 connected"
+                        .formatted(
+                                formatReplicaId(member),
+                                address.host(),
+                                address.port(),
+                                address.getPeerPort(),
+                                formatId(member))
+                + "\n";
+    }
+
+    private static String formatReplicaId(Member member) {
+        return member.id() + REPLICA_ID_PADDING;
     }
 
     private static String formatId(Member member) {

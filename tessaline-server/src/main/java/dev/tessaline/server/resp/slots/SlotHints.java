@@ -17,6 +17,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +35,7 @@ public final class SlotHints {
             PeerReachability reachability,
             PeerNetwork.Endpoint controlEndpoint,
             NodeId localId,
-            BooleanSupplier allHaveClusterPort) {}
+            Supplier<AdvertisedPorts> ports) {}
 
     private final EventLoop controlLoop;
     private final Clock clock;
@@ -106,13 +107,13 @@ public final class SlotHints {
     }
 
     public ClusterTopology getTopology() {
-        boolean advertisesClusterPort = startUpdates().advertisesClusterPort();
-        if (topology == null || topology.advertisesClusterPort() != advertisesClusterPort) {
+        AdvertisedPorts ports = startUpdates().ports();
+        if (topology == null || topology.getPorts() != ports) {
             List<Member> availableMembers = candidates.stream()
                     .filter(SlotCandidate::available)
                     .map(SlotCandidate::member)
                     .toList();
-            topology = new ClusterTopology(map, availableMembers, tracker.getLocalMember(), advertisesClusterPort);
+            topology = new ClusterTopology(map, availableMembers, tracker.getLocalMember(), ports);
         }
         return topology;
     }
@@ -157,7 +158,7 @@ public final class SlotHints {
                 getLocalState(),
                 tracker.findSuspectedPeers(),
                 candidates.stream().allMatch(tracker::isGossiped),
-                inputs.allHaveClusterPort().getAsBoolean());
+                inputs.ports().get());
     }
 
     private LocalState getLocalState() {

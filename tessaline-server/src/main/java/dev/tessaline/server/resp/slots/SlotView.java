@@ -23,7 +23,7 @@ record SlotView(
         LocalState localState,
         Set<NodeId> suspectedPeers,
         boolean gossiped,
-        boolean advertisesClusterPort) {
+        AdvertisedPorts ports) {
     /** What this node says about its own share of the slots. */
     enum LocalState {
         /** By the end of the delay, a client gets the new map from whichever node it asks. */
@@ -56,6 +56,6 @@ record SlotView(
 
     /** Returns the endpoint that clients use for the node at {@code address}, as {@code host:port}. */
     String formatEndpoint(NodeAddress address) {
-        return address.host() + ":" + ClusterTopology.getClientPort(address, advertisesClusterPort);
+        return address.host() + ":" + ports.getMasterPort(address);
     }
 }

@@ -47,7 +47,7 @@ final class ManualSlotHints implements EventLoop, Clock, PeerReachability, Sende
         process.setIdentity(1, local.id(), 1);
         var endpoint = new PeerNetwork.Endpoint(
                 (_, destination, message) -> sentMessages.add(Map.entry(destination, message)), dispatcher);
-        var inputs = new SlotHints.Inputs(view, view, this, endpoint, local.id(), () -> true);
+        var inputs = new SlotHints.Inputs(view, view, this, endpoint, local.id(), () -> AdvertisedPorts.CLUSTER_PORT);
         hints = new SlotHints(this, this, inputs, () -> true, () -> {});
         updateMap();
         advanceClock(Duration.ofMinutes(1));
