@@ -130,6 +130,7 @@ public final class OwnershipService {
      *
      * @param relocated whether an earlier process of this node had another address
      * @param salvagedRanges where the store may have records, whatever the metadata says
+     * @param lostRanges where the store has lost its records, so that the node is stale there in any mode
      * @param onDurable runs once the consequences of {@code mode} are on disk, before any message is sent
      */
     public void start(
@@ -137,6 +138,7 @@ public final class OwnershipService {
             StartMode mode,
             boolean relocated,
             RangeSet salvagedRanges,
+            RangeSet lostRanges,
             BootClockCheck bootClock,
             Runnable onDurable) {
         ProcessRef process = new ProcessRef(local.id(), local.processId());
@@ -163,6 +165,10 @@ public final class OwnershipService {
         components = new Components(process, mode, table, committer, reporter, confirmation, census);
 
         restoreRanges(table, committer.getDurableRecords(), mode);
+        table.updateRanges(lostRanges, range -> {
+            range.setRecord(range.getRecord().adjustForStart(StartMode.STALE));
+            range.needsRestartEntry = false;
+        });
         table.updateRanges(
                 salvagedRanges, range -> range.setRecord(range.getRecord().withHoldsData(true)));
 

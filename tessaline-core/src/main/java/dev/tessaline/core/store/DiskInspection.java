@@ -6,12 +6,14 @@ import dev.tessaline.core.ring.RangeSet;
  * The state of the data directory when it was opened.
  *
  * @param salvagedRanges if the condition is CORRUPT, ranges that contain every record that storage has kept; otherwise empty
- * @param acknowledge tells storage, without blocking, that the consequences of {@code condition} and {@code freshness} are
- *     durable, so that the next opening may report INTACT and PROVED
+ * @param lostRanges the ranges whose records storage has erased because of a bad block, whatever the condition
+ * @param acknowledge tells storage, without blocking, that the consequences of the other fields are durable, so that the
+ *     next opening may report INTACT and PROVED, and no lost range
  */
 public record DiskInspection(
         DiskCondition condition,
         DiskFreshness freshness,
         RangeSet salvagedRanges,
+        RangeSet lostRanges,
         ClusterLabel label,
         Runnable acknowledge) {}

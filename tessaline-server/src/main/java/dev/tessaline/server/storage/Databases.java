@@ -1,13 +1,16 @@
 package dev.tessaline.server.storage;
 
+import dev.tessaline.core.health.OperatorText;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.server.storage.cold.RocksDatabase;
+import dev.tessaline.server.storage.cold.TableSalvage;
 import dev.tessaline.server.storage.directory.BadBlockCheck;
 import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.DirectoryMarker;
 import dev.tessaline.server.storage.directory.DiskProof;
+import dev.tessaline.server.storage.directory.LostRangesFile;
 import dev.tessaline.server.storage.directory.ResourceScope;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import dev.tessaline.server.storage.records.OccupiedRanges;
@@ -26,11 +29,16 @@ record Databases(
         RecordDatabase records,
         LogEpochHistory epochs,
         DiskCondition condition,
-        RangeSet salvagedRanges)
+        RangeSet salvagedRanges,
+        RangeSet lostRanges)
         implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Databases.class);
 
-    /** Opens the databases. It quarantines damaged records, and keeps what is readable of damaged metadata. */
+    /** The first attempt may be the one that finds a bad block. */
+    private static final int MAX_OPENING_ATTEMPTS = 2;
+
+    /** Opens the databases. It cuts a bad block out of the tables, quarantines records with other damage, and keeps what is
+     * readable of damaged metadata. */
     static Databases open(DataDirectory directory, StorageSettings settings, DiskProof proof) throws IOException {
         RocksDatabase.loadNativeLibrary(directory.getRoot());
         if (Files.notExists(directory.getMarkerFile())
@@ -38,11 +46,14 @@ record Databases(
                 && Files.notExists(directory.getRecordsDirectory())) {
             DirectoryMarker.EMPTY.write(directory);
         }
-        if (!directory.hasDamageReport()) {
+        for (int attempt = 0; attempt < MAX_OPENING_ATTEMPTS && isUsable(directory, settings); attempt++) {
             try {
                 return BadBlockCheck.callAndClassify(() -> openIntact(directory, settings, proof));
             } catch (CorruptionException e) {
                 reportDamage(directory, e);
+            }
+            if (!directory.hasDamageReport()) {
+                break;
             }
         }
         try {
@@ -99,6 +110,29 @@ record Databases(
         LogEpochHistory.checkSameEpoch(directory, metadata, records);
     }
 
+    /** Returns whether the records have no known damage, or none that remains after a salvage. */
+    private static boolean isUsable(DataDirectory directory, StorageSettings settings) throws IOException {
+        return !directory.hasDamageReport()
+                || (DirectoryMarker.read(directory.getMarkerFile()).condition() == DiskCondition.INTACT
+                        && TableSalvage.trySalvage(directory, settings, TableSalvage.MAX_COPY_BYTES));
+    }
+
+    /** Erases the lost ranges in the log too, whose header updates may lack their values now. */
+    private static RangeSet eraseLostRanges(DataDirectory directory, RecordDatabase records) throws IOException {
+        RangeSet ranges = new LostRangesFile(directory).readRanges().orElse(RangeSet.EMPTY);
+        if (!ranges.isEmpty()) {
+            LOGGER.warn(
+                    "A bad block in {} has cost the records of {} of the ring; they will be rebuilt from the other replicas: {}",
+                    directory.getRoot(),
+                    OperatorText.formatShare(ranges.getRingFraction()),
+                    ranges);
+            try (var writer = new RecordWriter(records, new StorageHealth(directory, _ -> {}))) {
+                writer.deleteRanges(ranges);
+            }
+        }
+        return ranges;
+    }
+
     private static Databases openIntact(DataDirectory directory, StorageSettings settings, DiskProof proof)
             throws IOException {
         DirectoryMarker marker = DirectoryMarker.read(directory.getMarkerFile());
@@ -118,8 +152,9 @@ record Databases(
                     proof,
                     false,
                     marker.condition() != DiskCondition.CORRUPT || !salvagedRanges.isEmpty());
+            RangeSet lostRanges = eraseLostRanges(directory, records);
             resources.release();
-            return new Databases(metadata, records, epochs, marker.condition(), salvagedRanges);
+            return new Databases(metadata, records, epochs, marker.condition(), salvagedRanges, lostRanges);
         }
     }
 
@@ -143,8 +178,9 @@ record Databases(
             RangeSet salvagedRanges = OccupiedRanges.findRanges(records);
             LogEpochHistory epochs =
                     LogEpochHistory.startEpoch(directory, metadata, records, proof, true, !salvagedRanges.isEmpty());
+            RangeSet lostRanges = eraseLostRanges(directory, records);
             resources.release();
-            return new Databases(metadata, records, epochs, DiskCondition.CORRUPT, salvagedRanges);
+            return new Databases(metadata, records, epochs, DiskCondition.CORRUPT, salvagedRanges, lostRanges);
         }
     }
 

@@ -17,6 +17,7 @@ import dev.tessaline.server.storage.directory.DirectoryMarker;
 import dev.tessaline.server.storage.directory.DirectoryReplacedException;
 import dev.tessaline.server.storage.directory.DiskLease;
 import dev.tessaline.server.storage.directory.DiskProof;
+import dev.tessaline.server.storage.directory.LostRangesFile;
 import dev.tessaline.server.storage.directory.ResourceScope;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import dev.tessaline.server.storage.records.PurgeScanner;
@@ -60,6 +61,7 @@ public final class StorageEngine implements Closeable {
     private final ScheduledExecutorService maintenanceThread = StorageThreads.createScheduler("storage-maintenance");
     private final ExecutorService populationThread = StorageThreads.createPool("storage-populate", 1);
     private volatile DiskCondition unacknowledgedCondition;
+    private volatile boolean acknowledged;
     private @Nullable DirectoryMarker lastMarker;
 
     private StorageEngine(
@@ -186,6 +188,7 @@ public final class StorageEngine implements Closeable {
                 databases.condition(),
                 proof.getFreshness(),
                 databases.salvagedRanges(),
+                databases.lostRanges(),
                 label,
                 this::acknowledgeCondition);
     }
@@ -242,6 +245,7 @@ public final class StorageEngine implements Closeable {
     private void acknowledgeCondition() {
         proof.markProved();
         unacknowledgedCondition = DiskCondition.INTACT;
+        acknowledged = true;
         try {
             maintenanceThread.execute(this::refreshMarker);
         } catch (RejectedExecutionException e) {
@@ -310,7 +314,21 @@ public final class StorageEngine implements Closeable {
         }
     }
 
+    /** After a new failure, the damage report is that failure's. */
+    private void deleteLostRangesFile() {
+        if (acknowledged
+                && backend.health().getPermanentFailure() == null
+                && backend.health().verifyDirectory()) {
+            try {
+                directory.getSpace().runWithReserve(new LostRangesFile(directory)::delete);
+            } catch (IOException e) {
+                LOGGER.warn("Cannot delete the list of lost ranges in {}: {}", directory.getRoot(), e.getMessage());
+            }
+        }
+    }
+
     private void refreshMarker() {
+        deleteLostRangesFile();
         var marker = new DirectoryMarker(
                 unacknowledgedCondition,
                 databases.records().getPosition(),

@@ -477,7 +477,9 @@ class DiskFaultTest {
             assertThatThrownBy(store::scanAll).hasCauseInstanceOf(StorageException.class);
             assertThatThrownBy(() -> store.writeAll(RECORDS)).hasCauseInstanceOf(StorageException.class);
         }
-        assertRecordsAreQuarantined();
+        try (var store = new TestStore(directory)) {
+            store.assertLossIsLimitedTo(damaged, RECORDS);
+        }
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.tessaline.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.KeyedValue;
@@ -104,7 +105,20 @@ class IoErrorTest {
 
                 assertThat(store.corruption.get(60, TimeUnit.SECONDS)).hasMessageContaining(".sst");
             }
-            assertRecordsAreQuarantined();
+            // The rule would fail the same offset of the new tables too.
+            Path table = TestFiles.findLargestFile(dataDirectory.resolve("records/tables"), ".sst");
+            Files.writeString(ruleFile, "read records/tables/" + table.getFileName() + ONE_BLOCK);
+            try (var store = new TestStore(dataDirectory)) {
+                Files.writeString(ruleFile, "");
+                RangeSet lostRanges = store.engine.getInspection().lostRanges();
+                store.assertLossIsLimitedTo(
+                        RECORDS.stream()
+                                .filter(record ->
+                                        lostRanges.contains(record.key().getToken()))
+                                .findAny()
+                                .orElseThrow(),
+                        RECORDS);
+            }
         }
 
         private void failBlockOfLog() throws Exception {

@@ -135,6 +135,17 @@ final class TestStore implements Closeable {
         return result.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
     }
 
+    /** Asserts that a range with {@code damaged} is reported as lost, and that the store holds exactly the other {@code records}. */
+    void assertLossIsLimitedTo(KeyedValue damaged, List<KeyedValue> records) {
+        RangeSet lostRanges = engine.getInspection().lostRanges();
+        assertThat(lostRanges.contains(damaged.key().getToken())).isTrue();
+        assertThat(scanAll())
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(records.stream()
+                        .filter(record -> !lostRanges.contains(record.key().getToken()))
+                        .toList());
+    }
+
     DiskCondition getCondition() {
         return engine.getInspection().condition();
     }

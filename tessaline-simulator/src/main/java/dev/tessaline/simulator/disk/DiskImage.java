@@ -21,6 +21,7 @@ public final class DiskImage {
     private final NavigableMap<Key, VersionedValue> records = new TreeMap<>();
     private final NavigableMap<String, byte[]> metadata = new TreeMap<>();
     private final ChangeLog changeLog;
+    RangeSet lostRanges = RangeSet.EMPTY;
     private OptionalLong clusterId = OptionalLong.empty();
 
     DiskImage() {
@@ -37,6 +38,7 @@ public final class DiskImage {
         copy.records.putAll(records);
         copy.metadata.putAll(metadata);
         copy.clusterId = clusterId;
+        copy.lostRanges = lostRanges;
         return copy;
     }
 

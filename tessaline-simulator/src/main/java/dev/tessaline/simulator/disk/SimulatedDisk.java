@@ -72,6 +72,7 @@ public final class SimulatedDisk {
             ProofTime now = readProofTime();
             freshness = freshness.applyAge(
                     now.bootTime.minus(proofRenewalTime.bootTime), now.wallTime.minus(proofRenewalTime.wallTime));
+            image.discardRecords(key -> image.lostRanges.contains(key.getToken()));
             image.getChangeLog().startEpoch(random.nextLong());
         }
         sessions.add(new DiskSession(this, loop, new MutationQueue(this, scheduler, loop, nanoClock, random), random));
@@ -90,7 +91,8 @@ public final class SimulatedDisk {
 
     public DiskInspection inspect() {
         var label = new ClusterLabel(image.getClusterId(), clusterId -> image.setClusterId(OptionalLong.of(clusterId)));
-        return new DiskInspection(condition, freshness, salvagedRanges, label, () -> {
+        return new DiskInspection(condition, freshness, salvagedRanges, image.lostRanges, label, () -> {
+            image.lostRanges = RangeSet.EMPTY;
             condition = DiskCondition.INTACT;
             freshness = DiskFreshness.PROVED;
             salvagedRanges = RangeSet.EMPTY;
@@ -163,6 +165,12 @@ public final class SimulatedDisk {
         replaceImage(image, DiskCondition.CORRUPT);
         salvagedRanges = unacknowledgedRanges;
         image.discardRecords(_ -> random.nextBoolean());
+    }
+
+    /** Discards the records of {@code ranges} as after a bad block. The disk keeps its proof, and must have no session. */
+    public void loseRanges(RangeSet ranges) {
+        image.lostRanges = image.lostRanges.union(ranges);
+        image.discardRecords(key -> ranges.contains(key.getToken()));
     }
 
     /** Discards all metadata but no record, and reports corruption at the next opening. */

@@ -1,7 +1,10 @@
 package dev.tessaline.simulator.schedule;
 
+import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.DiskFreshness;
 import dev.tessaline.simulator.disk.DiskImage;
@@ -53,6 +56,15 @@ final class DiskDamage {
     }
 
     boolean corruptDisk(SimulatedNode node) {
+        if (context.random.drawBoolean(0.4)) {
+            int firstSlot = context.random.drawInt(0, KeyTokens.SLOT_COUNT - 1);
+            int lastSlot = context.random.drawInt(firstSlot, KeyTokens.SLOT_COUNT - 1);
+            var range = new TokenRange(
+                    KeyTokens.getSlotRange(firstSlot).first(),
+                    KeyTokens.getSlotRange(lastSlot).last());
+            return damageDisk(
+                    node, "lose %s to a bad block on".formatted(range), disk -> disk.loseRanges(RangeSet.of(range)));
+        }
         return context.random.drawBoolean(0.5)
                 ? damageDisk(node, "corrupt", SimulatedDisk::corrupt)
                 : damageDisk(node, "corrupt the metadata on", SimulatedDisk::corruptMetadata);

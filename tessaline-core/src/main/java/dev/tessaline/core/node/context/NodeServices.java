@@ -25,7 +25,6 @@ import dev.tessaline.core.replication.context.RequestHealth;
 import dev.tessaline.core.replication.replica.Replica;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
-import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.DataPlaneBarrier;
 import dev.tessaline.core.store.DiskInspection;
@@ -41,7 +40,7 @@ public final class NodeServices {
     private final PublishedRanges publishedRanges = new PublishedRanges();
     private final RequestHealth requestHealth = new RequestHealth();
     private final Supplier<List<NodeAddress>> seedSource;
-    private final RangeSet salvagedRanges;
+    private final DiskInspection disk;
     private final RecordOrigin recordOrigin;
     private final LocalHealth health;
     private final MembershipService membership;
@@ -63,7 +62,7 @@ public final class NodeServices {
         Environment environment = control.environment();
         DataPlaneBarrier barrier = new LoopBarrier(environment.loop(), dataLoops);
         seedSource = context.settings()::seeds;
-        salvagedRanges = disk.salvagedRanges();
+        this.disk = disk;
         health = new LocalHealth(context.settings().name());
         health.addMeasure(
                 Measure.SUPPORTED_FEATURE_LEVEL,
@@ -185,7 +184,8 @@ public final class NodeServices {
                 local,
                 mode,
                 relocated,
-                salvagedRanges,
+                disk.salvagedRanges(),
+                disk.lostRanges(),
                 clusterTime.getBootClockCheck(),
                 () -> repair.persistBounds(onDurable));
         peerStatus.start();

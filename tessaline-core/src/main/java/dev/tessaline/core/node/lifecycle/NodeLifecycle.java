@@ -249,7 +249,9 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
         FeatureLevel level = FeatureLevelTracker.addStartLevel(batch, context.localProcess(), mode);
         join.getNameCheck().addName(batch);
         boolean restarted = identity != null;
-        if (identity != null && mode == StartMode.INTACT) {
+        if (identity != null
+                && mode == StartMode.INTACT
+                && assessment.disk().lostRanges().isEmpty()) {
             provedPredecessor = new ProcessRef(local.id(), identity.member().processId());
         }
         if (!restarted) {

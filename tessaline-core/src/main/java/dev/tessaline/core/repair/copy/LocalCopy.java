@@ -158,14 +158,15 @@ public final class LocalCopy {
      * The writes precede those of the ownership protocol, and a failed one is repeated by the next save.
      */
     public void forgetUnreliableState(DiskInspection disk) {
-        if (disk.condition() == DiskCondition.CORRUPT) {
-            cursors.removeCursorsOfAllPeers((_, covered) -> covered);
+        RangeSet ranges = disk.condition() == DiskCondition.CORRUPT ? RangeSet.ALL : disk.lostRanges();
+        if (!ranges.isEmpty()) {
+            cursors.removeCursorsOfAllPeers((_, covered) -> covered.intersect(ranges));
             cursors.save(_ -> {});
-            bounds.update(RangeSet.ALL, _ -> PurgeBounds.INITIAL);
+            bounds.update(ranges, _ -> PurgeBounds.INITIAL);
             bounds.update(disk.salvagedRanges(), _ -> PurgeBounds.UNKNOWN);
             bounds.save(_ -> {});
-            restoreMarker.forgetLoadedRanges(RangeSet.ALL);
-            gaps.removeGaps(RangeSet.ALL);
+            restoreMarker.forgetLoadedRanges(ranges);
+            gaps.removeGaps(ranges);
             gaps.save(_ -> {});
         }
     }

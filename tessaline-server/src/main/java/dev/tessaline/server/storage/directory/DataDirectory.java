@@ -171,7 +171,20 @@ public final class DataDirectory implements Closeable {
         return Files.createDirectories(path);
     }
 
-    /** Makes the next opening quarantine the records, unless only metadata is damaged, which each opening verifies. */
+    /** Deletes the closed tables, and moves the directory {@code newTables} to their path. A crash can leave no tables. */
+    public void replaceTables(Path newTables) throws IOException {
+        if (Files.isSymbolicLink(getTablesDirectory())) {
+            throw new IOException("%s is a symbolic link, which cannot be replaced".formatted(getTablesDirectory()));
+        }
+        checkNotReplaced();
+        Path oldTables = newTables.resolveSibling("replaced");
+        Files.move(getTablesDirectory(), oldTables, StandardCopyOption.ATOMIC_MOVE);
+        fileKeys.remove(getTablesDirectory());
+        DurableFiles.syncParentDirectory(Files.move(newTables, getTablesDirectory(), StandardCopyOption.ATOMIC_MOVE));
+        Directories.deleteRecursively(oldTables);
+    }
+
+    /** Makes the next opening salvage or quarantine the records, unless only metadata is damaged, which each opening verifies. */
     public void writeDamageReport(CorruptionException cause) throws IOException {
         if (!cause.isWithin(getMetadataDirectory())) {
             DurableFiles.replaceFile(
@@ -264,7 +277,7 @@ public final class DataDirectory implements Closeable {
         fileKeys.put(path, readFileKey(path));
     }
 
-    private Path getDamageReportFile() {
+    public Path getDamageReportFile() {
         return root.resolve("DAMAGE");
     }
 

@@ -1,0 +1,229 @@
+package dev.tessaline.server.storage.cold;
+
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.server.storage.directory.DataDirectory;
+import dev.tessaline.server.storage.directory.LostRangesFile;
+import dev.tessaline.server.storage.format.ColdFamily;
+import dev.tessaline.server.storage.format.RowCodec;
+import dev.tessaline.server.storage.memory.StorageSettings;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Removes the bad block that a damage report names from closed tables, and keeps every row that is readable. A compaction
+ * would fail on the block, so the rows of its whole file are copied, erased and ingested again. Small tables are copied
+ * altogether, which also finds their other bad blocks. See journal/bad-blocks.md.
+ *
+ * <p>Invariant: the {@link LostRangesFile} covers every range from before the first of its rows is erased until all are back.
+ */
+public final class TableSalvage {
+    /** The node serves nothing during a copy, so this limits the size of what is copied. */
+    public static final long MAX_COPY_BYTES = 4L << 30;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(TableSalvage.class);
+    private static final Pattern BAD_BLOCK_PATTERN = Pattern.compile("(?i)checksum mismatch|stay unreadable|blob");
+    private static final Pattern FILE_NAME_PATTERN = Pattern.compile("\\d+\\.(sst|blob)");
+    private static final byte[] CHECKPOINT_KEY = {};
+
+    private final DataDirectory directory;
+    private final ColdOptions options;
+    private final long maxCopyBytes;
+    private final LostRangesFile lostRangesFile;
+
+    private TableSalvage(DataDirectory directory, ColdOptions options, long maxCopyBytes) {
+        this.directory = directory;
+        this.options = options;
+        this.maxCopyBytes = maxCopyBytes;
+        this.lostRangesFile = new LostRangesFile(directory);
+    }
+
+    /** Returns whether the reported damage is now limited to the ranges in the {@link LostRangesFile}. It may be repeated. */
+    public static boolean trySalvage(DataDirectory directory, StorageSettings settings, long maxCopyBytes) {
+        try (var options = new ColdOptions(settings)) {
+            return new TableSalvage(directory, options, maxCopyBytes).salvageTables();
+        } catch (IOException e) {
+            LOGGER.warn("Cannot limit the damage to a part of the records: {}", e.getMessage());
+            return false;
+        }
+    }
+
+    private boolean salvageTables() throws IOException {
+        String report = new String(Files.readAllBytes(directory.getDamageReportFile()), StandardCharsets.UTF_8)
+                .replace(directory.getRoot().toString(), "");
+        Matcher fileName = FILE_NAME_PATTERN.matcher(report);
+        boolean namesFile = fileName.find();
+        boolean inBlobFile = namesFile ? fileName.group(1).equals("blob") : report.matches("(?is).*blob.*");
+        if (!BAD_BLOCK_PATTERN.matcher(report).find()
+                || !(namesFile || inBlobFile)
+                || Files.notExists(directory.getTablesDirectory().resolve("CURRENT"))) {
+            return false;
+        }
+        try (RocksDatabase tables = openTables(directory.getTablesDirectory())) {
+            long fileBytes = tables.read((rocks, _) -> rocks.getAggregatedLongProperty("rocksdb.live-sst-files-size")
+                    + rocks.getAggregatedLongProperty("rocksdb.live-blob-file-size"));
+            long freeBytes = Files.getFileStore(directory.getTablesDirectory()).getUsableSpace();
+            if (fileBytes <= Math.min(maxCopyBytes, freeBytes / 2)) {
+                replaceTables(tables);
+            } else if (inBlobFile) {
+                // RocksDB does not name the file of a record with a wrong checksum.
+                salvageBlobs(tables, namesFile ? fileName.group() : "*.blob");
+            } else {
+                salvageTable(tables, fileName.group());
+            }
+        }
+        // If nothing was found, an earlier opening may have done the work.
+        return lostRangesFile.readRanges().isPresent();
+    }
+
+    private void salvageBlobs(RocksDatabase tables, String glob) throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory.getTablesDirectory(), glob)) {
+            List<BlobFile.Damage> allDamage = new ArrayList<>();
+            for (Path file : files) {
+                allDamage.addAll(new BlobFile(file).findDamage());
+                if (!allDamage.isEmpty()) {
+                    break;
+                }
+            }
+            for (BlobFile.Damage damage : allDamage) {
+                // Blob files are not collected in this instance, so the compaction reads none.
+                rewriteRange(
+                        tables,
+                        ColdFamily.LARGE_VALUES,
+                        damage.tokens(),
+                        (rocks, families) -> rocks.compactRange(
+                                ColdFamily.LARGE_VALUES.getHandle(families),
+                                RowCodec.encodeLowerBound(damage.tokens(), null),
+                                RowCodec.encodeUpperBound(damage.tokens())));
+                if (listLiveFiles(tables).contains("/" + damage.file().path().getFileName())) {
+                    damage.overwrite();
+                }
+            }
+        }
+    }
+
+    private void salvageTable(RocksDatabase tables, String name) throws IOException {
+        Optional<LiveFileMetaData> match = tables.read((rocks, _) -> rocks.getLiveFilesMetaData()).stream()
+                .filter(file -> file.fileName().equals("/" + name))
+                .findAny();
+        if (match.isEmpty()) {
+            return;
+        }
+        LiveFileMetaData file = match.get();
+        // RocksDB deletes no file of level 0, and the checkpoint row is in no range.
+        if (file.level() == 0 || file.smallestKey().length < Long.BYTES) {
+            throw new IOException("%s spans all tokens, and the tables are too large to copy".formatted(name));
+        }
+        ColdFamily family = Stream.of(ColdFamily.values())
+                .filter(candidate -> Arrays.equals(candidate.getStoredName(), file.columnFamilyName()))
+                .findAny()
+                .orElseThrow();
+        var range = new TokenRange(decodeToken(file.smallestKey()), decodeToken(file.largestKey()));
+        rewriteRange(
+                tables,
+                family,
+                range,
+                (rocks, families) -> rocks.deleteFilesInRanges(
+                        family.getHandle(families),
+                        List.of(RowCodec.encodeLowerBound(range, null), RowCodec.encodeUpperBound(range)),
+                        false));
+        if (listLiveFiles(tables).contains(file.fileName())) {
+            throw new IOException("RocksDB has not deleted " + name);
+        }
+    }
+
+    /** {@code removal} drops the bad block, whose rows are erased by then. */
+    private void rewriteRange(RocksDatabase tables, ColdFamily family, TokenRange range, RocksDatabase.Action removal)
+            throws IOException {
+        RangeSet earlierRanges = lostRangesFile.readRanges().orElse(RangeSet.EMPTY);
+        Path pathPrefix = directory.resetLoadDirectory().resolve(family.name());
+        RowCopy copy = RowCopy.create(tables, options, family, range, maxCopyBytes, pathPrefix);
+        lostRangesFile.writeRanges(earlierRanges.union(RangeSet.of(range)));
+        eraseRows(tables, List.of(family), RangeSet.of(range));
+        tables.write(removal);
+        copy.ingestInto(tables);
+        eraseRows(tables, List.of(ColdFamily.values()), copy.missingRanges());
+        lostRangesFile.writeRanges(earlierRanges.union(copy.missingRanges()));
+    }
+
+    /** Copies all families to a new directory, closes {@code tables}, and puts that directory in their place. */
+    private void replaceTables(RocksDatabase tables) throws IOException {
+        byte[] checkpointRow = Objects.requireNonNullElse(
+                tables.read((rocks, families) -> rocks.get(ColdFamily.CHECKPOINT.getHandle(families), CHECKPOINT_KEY)),
+                new byte[0]);
+        Path loadDirectory = directory.resetLoadDirectory();
+        RangeSet missingRanges = RangeSet.EMPTY;
+        try (RocksDatabase target = openTables(loadDirectory.resolve("tables"));
+                WriteOptions writeOptions = new WriteOptions().setDisableWAL(true)) {
+            for (ColdFamily family : ColdFamily.values()) {
+                RowCopy copy = RowCopy.create(
+                        tables, options, family, TokenRange.ALL, Long.MAX_VALUE, loadDirectory.resolve(family.name()));
+                copy.ingestInto(target);
+                missingRanges = missingRanges.union(copy.missingRanges());
+            }
+            if (checkpointRow.length > 0) {
+                target.write((rocks, families) -> rocks.put(
+                        ColdFamily.CHECKPOINT.getHandle(families), writeOptions, CHECKPOINT_KEY, checkpointRow));
+            }
+            eraseRows(target, List.of(ColdFamily.values()), missingRanges);
+        }
+        tables.close();
+        RangeSet earlierRanges = lostRangesFile.readRanges().orElse(RangeSet.EMPTY);
+        lostRangesFile.writeRanges(RangeSet.ALL);
+        directory.replaceTables(loadDirectory.resolve("tables"));
+        lostRangesFile.writeRanges(earlierRanges.union(missingRanges));
+    }
+
+    /** Also makes all earlier changes durable. */
+    private static void eraseRows(RocksDatabase tables, List<ColdFamily> erasedFamilies, RangeSet ranges)
+            throws IOException {
+        tables.write((rocks, families) -> {
+            try (WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+                    FlushOptions flushOptions =
+                            new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+                for (ColdFamily family : erasedFamilies) {
+                    for (TokenRange range : ranges.getRanges()) {
+                        rocks.deleteRange(
+                                family.getHandle(families),
+                                writeOptions,
+                                RowCodec.encodeLowerBound(range, null),
+                                RowCodec.encodeUpperBound(range));
+                    }
+                }
+                rocks.flush(flushOptions, families);
+            }
+        });
+        tables.recordManifestSize();
+    }
+
+    private RocksDatabase openTables(Path path) throws IOException {
+        List<ColumnFamilyDescriptor> families = options.describeFamilies();
+        families.forEach(family -> family.getOptions().setDisableAutoCompactions(true));
+        return new RocksDatabase(path, directory::checkNotReplaced, options.createDatabaseOptions(), families, _ -> {});
+    }
+
+    private static List<String> listLiveFiles(RocksDatabase tables) throws IOException {
+        return tables.read((rocks, _) -> rocks.getLiveFiles(false)).files;
+    }
+
+    private static long decodeToken(byte[] rowKey) {
+        return RowCodec.decodeKey(rowKey, Long.BYTES).getToken();
+    }
+}
