@@ -46,6 +46,10 @@ public final class LocalHealth {
         measureSources.put(measure, source);
     }
 
+    public long getMeasureOrZero(Measure measure) {
+        return measureSources.getOrDefault(measure, OptionalLong::empty).get().orElse(0);
+    }
+
     public void setRequestLatencies(Supplier<LatencyHistogram> source) {
         requestLatencies = source;
     }

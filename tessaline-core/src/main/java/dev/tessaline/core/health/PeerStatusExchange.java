@@ -33,7 +33,8 @@ import java.util.function.Predicate;
  * because UDP is blocked. Confined to the control loop.
  */
 public final class PeerStatusExchange {
-    static final RpcMethod<Empty, Reply> GET_STATUS = new RpcMethod<>(40, Lane.CONTROL, Empty::decode, Reply::decode);
+    public static final RpcMethod<Empty, Reply> GET_STATUS =
+            new RpcMethod<>(40, Lane.CONTROL, Empty::decode, Reply::decode);
 
     private static final Duration INTERVAL = Duration.ofSeconds(2);
     private static final Duration SINGLE_PROBE_TIMEOUT = Duration.ofSeconds(1);
@@ -52,7 +53,8 @@ public final class PeerStatusExchange {
     private boolean monitoring;
     private List<Member> downMembers = List.of();
 
-    record Reply(boolean voting) implements Encodable {
+    /** Whether the process votes on some range. */
+    public record Reply(boolean voting) implements Encodable {
         static Reply decode(WireReader reader) {
             return new Reply(reader.readBoolean());
         }

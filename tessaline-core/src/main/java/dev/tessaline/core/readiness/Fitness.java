@@ -43,7 +43,12 @@ enum Fitness {
         long eventCount = Math.max(
                 local.eventCount(),
                 peers.stream().mapToLong(LoadSample::eventCount).max().orElseThrow());
-        long delayMicros = local.delayMicros() + (local.hasFinishedRounds() ? 0 : roundTripMicros);
+        boolean peersCoordinate = peers.stream().anyMatch(LoadSample::hasFinishedRounds);
+        // Behind proxies no sample includes a round trip, so only a congested link counts against this node.
+        boolean behindProxies = !peersCoordinate && !local.hasFinishedRounds() && !local.hasFailedRounds();
+        boolean addsRoundTrip =
+                behindProxies ? roundTripMicros >= CONGESTED_ROUND_TRIP_MICROS : !local.hasFinishedRounds();
+        long delayMicros = local.delayMicros() + (addsRoundTrip ? roundTripMicros : 0);
         int minShare = Math.clamp(local.share(), 1, MIN_RECEIVER_SHARE);
         LongSummaryStatistics receiverDelays = peers.stream()
                 .filter(peer -> peer.share() >= minShare && (peer.hasFinishedRounds() || local.eventCount() > 0))
@@ -53,7 +58,7 @@ enum Fitness {
             return eventCount <= MAX_IDLE_EVENT_COUNT ? IDLE : MUCH_FASTER;
         }
         // Peers that coordinate nothing do not show how long a round should take.
-        long comparedCount = peers.stream().anyMatch(LoadSample::hasFinishedRounds) ? eventCount : 0;
+        long comparedCount = peersCoordinate || behindProxies ? eventCount : 0;
         long toleranceMicros =
                 MIN_TOLERANCE_MICROS + SHARED_TOLERANCE_MICROS / Math.max(MAX_IDLE_EVENT_COUNT / 2, comparedCount);
         double ratio = (double) (delayMicros + toleranceMicros) / (receiverDelays.getMax() + toleranceMicros);

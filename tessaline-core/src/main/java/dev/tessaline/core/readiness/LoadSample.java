@@ -8,8 +8,9 @@ import dev.tessaline.core.wire.WireWriter;
  * How the requests of a node fared in one second.
  *
  * @param share the share of its usual load that it accepted
- * @param eventCount the number of its rounds and stores
- * @param delayMicros the sum of the mean wait for a data loop, the mean request and the mean local store
+ * @param eventCount the number of its rounds or queries, and of its stores
+ * @param delayMicros the sum of the mean wait for a data loop, the mean request and the mean local store. On a node
+ *     that coordinates nothing, the mean local query stands for the request.
  */
 record LoadSample(int share, long eventCount, long delayMicros, boolean hasFinishedRounds, boolean hasFailedRounds)
         implements Encodable {

@@ -10,7 +10,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
 /**
@@ -26,8 +25,7 @@ public final class LoadSampler {
     private final RequestHealth health;
     private final List<LoopProbe> probes;
     private final Map<Stage, Total> previousTotals = new EnumMap<>(Stage.class);
-    private final LongAdder probeCount = new LongAdder();
-    private final LongAdder latenessNanos = new LongAdder();
+
     private Supplier<Total> commandTotal = () -> Total.ZERO;
     private Total previousCommands = Total.ZERO;
     private volatile boolean hasLoad;
@@ -47,8 +45,10 @@ public final class LoadSampler {
         Total rounds = takeEvents(Stage.ROUND);
         Total stores = takeEvents(Stage.LOCAL_STORE);
         long failureCount = takeEvents(Stage.FAILED_ROUND).count();
-        Total loopWaits = new Total(probeCount.sumThenReset(), latenessNanos.sumThenReset());
-        long eventCount = rounds.count() + stores.count() + failureCount;
+        Total loopWaits = takeEvents(Stage.LOOP_WAIT);
+        Total queries = takeEvents(Stage.LOCAL_QUERY);
+        // A node that coordinates counts its reads as rounds.
+        long eventCount = Math.max(rounds.count(), queries.count()) + stores.count() + failureCount;
         hasLoad = eventCount > 0;
         if (hasLoad) {
             probes.forEach(LoopProbe::start);
@@ -56,7 +56,8 @@ public final class LoadSampler {
         Total commands = commandTotal.get().subtract(previousCommands);
         previousCommands = previousCommands.add(commands);
         // A command includes its wait for admission, but a timeout may be the fault of other nodes.
-        long requestMicros = Math.max(getMeanMicros(rounds), failureCount == 0 ? getMeanMicros(commands) : 0);
+        long requestMicros = Math.max(
+                getMeanMicros(rounds.count() > 0 ? rounds : queries), failureCount == 0 ? getMeanMicros(commands) : 0);
         long delayMicros = getMeanMicros(loopWaits) + requestMicros + getMeanMicros(stores);
         return new LoadSample(share, eventCount, delayMicros, rounds.count() > 0, failureCount > 0);
     }
@@ -101,8 +102,7 @@ public final class LoadSampler {
         /** Also counts the timers that would have become due during a stall. */
         private void recordLateness(long firstLatenessNanos) {
             for (long nanos = firstLatenessNanos; nanos >= 0; nanos -= PROBE_INTERVAL.toNanos()) {
-                probeCount.increment();
-                latenessNanos.add(nanos);
+                health.addEvents(Stage.LOOP_WAIT, 1, nanos);
             }
         }
     }

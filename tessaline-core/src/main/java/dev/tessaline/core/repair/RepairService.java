@@ -7,6 +7,8 @@ import dev.tessaline.core.ownership.transfer.RangeTransfer;
 import dev.tessaline.core.repair.continuous.ContinuousRepair;
 import dev.tessaline.core.repair.copy.LocalCopy;
 import dev.tessaline.core.repair.copy.SharedRanges;
+import dev.tessaline.core.repair.pacing.LinkProbe;
+import dev.tessaline.core.repair.pacing.MinimumRate;
 import dev.tessaline.core.repair.pacing.StreamingRate;
 import dev.tessaline.core.repair.pacing.Throttle;
 import dev.tessaline.core.repair.persistence.RestoreMarker;
@@ -77,7 +79,13 @@ public final class RepairService {
                 new LocalCopy(settings, environment, localProcess, storage.records, storage.metadata, publishedRanges);
         copy.forgetUnreliableState(storage.disk);
         RepairSettings.Streaming streaming = settings.streaming();
-        this.rate = new StreamingRate(environment, requestHealth, streaming.bytesPerSecond());
+        this.rate = new StreamingRate(
+                environment,
+                requestHealth,
+                streaming.bytesPerSecond(),
+                settings.pacing(),
+                new MinimumRate(environment.clock(), settings.pacing().rebuildDeadline(), publishedRanges),
+                new LinkProbe(environment, rpc, localProcess, cluster, requestHealth));
         this.sendThrottle = new Throttle(environment, streaming.maxConcurrentChunks(), rate, () -> false);
         this.pulls = PullContext.create(streaming, environment, clusterClock, localProcess, peers, copy, rate);
         this.sharedRanges = new SharedRanges(localProcess, publishedRanges);
@@ -126,6 +134,10 @@ public final class RepairService {
                 environment.loop().schedule(settings.polling().interval(), () -> persistBounds(onDurable));
             }
         });
+    }
+
+    public MinimumRate getMinimumRate() {
+        return rate.getMinimumRate();
     }
 
     public RangeTransfer getRangeTransfer() {

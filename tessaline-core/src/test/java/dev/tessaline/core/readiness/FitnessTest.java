@@ -29,6 +29,16 @@ class FitnessTest {
                 .isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1000, 3000, EQUAL", "6000, 100, SLOWER", "1000, 30000, MUCH_SLOWER"})
+    void replicasBehindProxiesCompareTheirOwnDelays(long localMicros, long roundTripMicros, Fitness expected) {
+        LoadSample peer = new LoadSample(64, 10_000, 1000, false, false);
+
+        assertThat(Fitness.compare(
+                        new LoadSample(64, 10_000, localMicros, false, false), roundTripMicros, List.of(peer, peer)))
+                .isEqualTo(expected);
+    }
+
     @Test
     void bestReplicaKeepsItsShareHoweverSlowItIs() {
         LoadSample coldPeer = new LoadSample(0, 10_000, 100, false, false);

@@ -3,9 +3,12 @@ package dev.tessaline.simulator.repair;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.tessaline.core.ownership.descriptor.PublishedRanges;
+import dev.tessaline.core.repair.pacing.MinimumRate;
 import dev.tessaline.core.repair.pacing.StreamingRate;
 import dev.tessaline.core.repair.pacing.Throttle;
 import dev.tessaline.core.repair.protocol.Priority;
+import dev.tessaline.core.repair.settings.PacingSettings;
 import dev.tessaline.core.replication.context.RequestHealth;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.simulator.environment.Simulation;
@@ -24,7 +27,16 @@ class ThrottleTest {
     private final Environment environment =
             simulation.addHost("a1").startProcess(0).getControlLoop().environment();
     private final Throttle throttle = new Throttle(
-            environment, 1, new StreamingRate(environment, new RequestHealth(), BYTES_PER_SECOND), () -> false);
+            environment,
+            1,
+            new StreamingRate(
+                    environment,
+                    new RequestHealth(),
+                    BYTES_PER_SECOND,
+                    PacingSettings.DEFAULT,
+                    new MinimumRate(environment.clock(), Duration.ofMinutes(10), new PublishedRanges()),
+                    () -> {}),
+            () -> false);
     private final AtomicLong transferBytes = new AtomicLong();
 
     @ParameterizedTest

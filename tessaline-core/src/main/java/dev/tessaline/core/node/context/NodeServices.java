@@ -82,6 +82,7 @@ public final class NodeServices {
                 publishedRanges,
                 new RepairService.Storage(control.store(), context.metadata(), barrier, disk),
                 requestHealth);
+        repair.getMinimumRate().setStoredBytesSource(() -> health.getMeasureOrZero(Measure.STORED_BYTES));
         recordOrigin =
                 new RecordOrigin(environment.loop(), context.localProcess(), disk, repair::findRangesWithUnknownBounds);
         ownership = new OwnershipService(

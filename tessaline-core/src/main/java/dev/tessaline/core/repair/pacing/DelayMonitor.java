@@ -18,6 +18,7 @@ final class DelayMonitor {
 
     private final RequestHealth health;
     private final RequestHealth.Stage stage;
+    private final double objectiveFraction;
     private final SampleHistory samples = new SampleHistory(SAMPLES_PER_BLOCK);
     private final SampleHistory lastTwoBlocks = new SampleHistory(2);
     private final SampleHistory recentBlocks = new SampleHistory(RECENT_BLOCK_COUNT);
@@ -28,23 +29,25 @@ final class DelayMonitor {
     private long baselineNanos = MAX_BASELINE_NANOS;
     private long scaleNanos;
 
-    DelayMonitor(RequestHealth health, RequestHealth.Stage stage) {
+    /** @param objectiveFraction the part of the latency objective that a sample of {@code stage} may reach */
+    DelayMonitor(RequestHealth health, RequestHealth.Stage stage, double objectiveFraction) {
+        this.objectiveFraction = objectiveFraction;
         this.health = health;
         this.stage = stage;
     }
 
     /**
-     * Samples the events since the previous call, and returns whether there were any.
+     * Samples the events since the previous call, and returns their number.
      *
      * @param quiet whether there is too little background work to delay them
      */
-    boolean takeSample(boolean quiet) {
+    long takeSample(boolean quiet) {
         long squaredMicros = health.getSquaredMicros(stage);
         RequestHealth.Total total = health.getTotal(stage);
         RequestHealth.Total events = total.subtract(lastTotal);
         if (events.count() == 0) {
             delayNanos = 0;
-            return false;
+            return 0;
         }
         // Weighting each event by its duration exposes a few slow ones, such as those of the ranges that are moving.
         delayNanos = (long)
@@ -57,12 +60,22 @@ final class DelayMonitor {
                 addBlock(Math.min(MAX_BASELINE_NANOS, samples.findQuantile(BLOCK_QUANTILE)));
             }
         }
-        return true;
+        return events.count();
     }
 
     /** Returns the latest sample minus the baseline. */
     long getExcessNanos() {
         return delayNanos - baselineNanos;
+    }
+
+    /** Returns by which multiple the latest sample exceeds its part of {@code objectiveNanos}, which is negative below that. */
+    double computeOvershoot(long objectiveNanos) {
+        return (double) delayNanos / Math.max(1, objectiveFraction * (double) objectiveNanos) - 1;
+    }
+
+    /** Returns false if the stage has events, and their baseline is unknown or above its part of {@code objectiveNanos}. */
+    boolean isBaselineWithin(long objectiveNanos) {
+        return lastTotal.count() == 0 || (double) baselineNanos <= objectiveFraction * (double) objectiveNanos;
     }
 
     /** Returns the unit of an excess, or 0 before the first block. It lags behind the baseline, so an overload gets little tolerance. */

@@ -1,23 +1,28 @@
 package dev.tessaline.core.repair.pacing;
 
+import dev.tessaline.core.repair.settings.PacingSettings;
 import dev.tessaline.core.replication.context.RequestHealth;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.Environment;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The byte rate that a node's moves, catch-up, repair and backups share, in each direction. Confined to the control loop.
  *
  * <p>Without clients it is the configured maximum. With clients it follows the delay of the rounds that the node coordinates and of
- * the stores that it serves, which grows whether a link, the CPU or the disk is the bottleneck. The rate rises steadily, and each
- * sample lowers it in proportion to how far the delay exceeds its {@linkplain DelayMonitor baseline} plus a tolerance.
+ * the requests that it serves as a replica, which grows whether a link, the CPU or the disk is the bottleneck. The rate rises
+ * steadily. A sample lowers it only if a delay exceeds both its part of the <i>latency objective</i>, and its {@linkplain
+ * DelayMonitor baseline} plus a tolerance. So where clients miss the objective anyway, moves still proceed. Below the {@link
+ * MinimumRate}, the objective is relaxed.
  *
  * <p>The tolerance shrinks as the rate grows, as in Google's Swift. Nodes that delay the same requests then converge to similar
  * rates, and noise alone does not drive the rate to its minimum.
  *
  * <p>The baseline changes with the load, so nodes with clients drop to the minimum rate for a short <i>quiet period</i> to measure it.
- * They do so at the same wall time. Otherwise each would accept the delay that the others cause, and add its own.
+ * They do so at the same wall time. Otherwise each would accept the delay that the others cause, and add its own. A node that
+ * streams fast within the objective needs no baseline, and skips the period.
  */
 public final class StreamingRate {
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(20);
@@ -63,9 +68,25 @@ public final class StreamingRate {
 
     private static final int MIN_CHUNK_BYTES = 32 << 10;
 
+    /** The objective below the minimum rate. A rate that is forced regardless would fail requests where it exceeds a link. */
+    private static final long RELAXED_OBJECTIVE_NANOS = Duration.ofMillis(50).toNanos();
+
+    /** Below this rate, the baseline may have risen above the objective. */
+    private static final double MIN_BYTES_PER_SECOND_WITHOUT_QUIET_PERIOD = 32e6;
+
+    /** With more requests as a replica per own round, the rounds are too few to show the state of the link. */
+    private static final int MAX_REPLICA_EVENTS_PER_ROUND = 16;
+
     private final Environment environment;
     private final DelayMonitor rounds;
     private final DelayMonitor stores;
+    private final DelayMonitor queries;
+    private final DelayMonitor loopWaits;
+    private final DelayMonitor link;
+    private final List<DelayMonitor> monitors;
+    private final long objectiveNanos;
+    private final MinimumRate minimumRate;
+    private final Runnable linkProbe;
     private final double minBytesPerSecond;
     private final double maxBytesPerSecond;
     private double bytesPerSecond;
@@ -81,12 +102,29 @@ public final class StreamingRate {
     private long nanosWithoutClients = CLIENT_TIMEOUT_NANOS;
     private long nanosWithoutBackup = CLIENT_TIMEOUT_NANOS;
     private boolean inQuietPeriod;
+    private boolean skipsQuietPeriod;
     private @Nullable Cancellable idleTimer;
 
-    public StreamingRate(Environment environment, RequestHealth health, long maxBytesPerSecond) {
+    /** @param linkProbe causes an event of {@link RequestHealth.Stage#LINK} */
+    public StreamingRate(
+            Environment environment,
+            RequestHealth health,
+            long maxBytesPerSecond,
+            PacingSettings settings,
+            MinimumRate minimumRate,
+            Runnable linkProbe) {
         this.environment = environment;
-        this.rounds = new DelayMonitor(health, RequestHealth.Stage.ROUND);
-        this.stores = new DelayMonitor(health, RequestHealth.Stage.LOCAL_STORE);
+        // A write takes a query round and a store round, and the rate settles where a twentieth of the samples
+        // overshoot.
+        this.rounds = new DelayMonitor(health, RequestHealth.Stage.ROUND, 0.45);
+        this.stores = new DelayMonitor(health, RequestHealth.Stage.LOCAL_STORE, 0.4);
+        this.queries = new DelayMonitor(health, RequestHealth.Stage.LOCAL_QUERY, 0.4);
+        this.loopWaits = new DelayMonitor(health, RequestHealth.Stage.LOOP_WAIT, 0.3);
+        this.link = new DelayMonitor(health, RequestHealth.Stage.LINK, 0.3);
+        this.monitors = List.of(rounds, stores, queries, loopWaits, link);
+        this.objectiveNanos = settings.latencyObjective().toNanos();
+        this.minimumRate = minimumRate;
+        this.linkProbe = linkProbe;
         this.maxBytesPerSecond = (double) maxBytesPerSecond;
         this.minBytesPerSecond = Math.min(MIN_BYTES_PER_SECOND, this.maxBytesPerSecond / 4);
         this.bytesPerSecond = this.maxBytesPerSecond;
@@ -100,6 +138,10 @@ public final class StreamingRate {
 
     public double getBytesPerSecond() {
         return inQuietPeriod ? minBytesPerSecond : bytesPerSecond;
+    }
+
+    public MinimumRate getMinimumRate() {
+        return minimumRate;
     }
 
     public boolean isServingClients() {
@@ -148,8 +190,14 @@ public final class StreamingRate {
         }
         boolean unused = usedBytesPerSecond < minBytesPerSecond / 4;
         boolean quiet = unused || (inQuietPeriod && cycleMicros >= DRAIN_MICROS);
-        boolean hasEvents = rounds.takeSample(quiet);
-        hasEvents |= stores.takeSample(quiet);
+        long roundCount = rounds.takeSample(quiet);
+        long replicaEventCount = stores.takeSample(quiet) + queries.takeSample(quiet);
+        boolean hasEvents = roundCount + replicaEventCount > 0;
+        loopWaits.takeSample(quiet);
+        link.takeSample(quiet);
+        if (replicaEventCount > MAX_REPLICA_EVENTS_PER_ROUND * (roundCount + 1)) {
+            linkProbe.run();
+        }
         // A node without slots coordinates no rounds, of which its stores are only a part.
         delayScaleNanos = Math.max(
                 MIN_DELAY_SCALE_NANOS,
@@ -161,7 +209,12 @@ public final class StreamingRate {
         }
         nanosWithoutClients = hasEvents ? 0 : nanosWithoutClients + elapsedNanos;
         nanosWithoutBackup += elapsedNanos;
-        inQuietPeriod = isServingClients() && cycleMicros < QUIET_PERIOD_MICROS;
+        if (cycleMicros >= QUIET_PERIOD_MICROS) {
+            long presentObjectiveNanos = getObjectiveNanos();
+            skipsQuietPeriod = meanBytesPerSecond > MIN_BYTES_PER_SECOND_WITHOUT_QUIET_PERIOD
+                    && monitors.stream().allMatch(monitor -> monitor.isBaselineWithin(presentObjectiveNanos));
+        }
+        inQuietPeriod = isServingClients() && cycleMicros < QUIET_PERIOD_MICROS && !skipsQuietPeriod;
         if (!inQuietPeriod) {
             bytesPerSecond = isServingClients() ? computeNextRate() : maxBytesPerSecond;
             meanBytesPerSecond += (bytesPerSecond - meanBytesPerSecond) / MEAN_SAMPLE_COUNT;
@@ -174,14 +227,23 @@ public final class StreamingRate {
         idleTimer = idle ? timer : null;
     }
 
-    /** Returns 0 if the latest sample is within the tolerance, and up to 1 otherwise. */
+    private long getObjectiveNanos() {
+        return bytesPerSecond <= minimumRate.getBytesPerSecond()
+                ? Math.max(objectiveNanos, RELAXED_OBJECTIVE_NANOS)
+                : objectiveNanos;
+    }
+
+    /** Returns 0 if each stage's latest sample is within the objective or the tolerance, and up to 1 otherwise. */
     private double computeCongestion() {
-
-        long excessNanos = Math.max(rounds.getExcessNanos(), stores.getExcessNanos())
-                - (nanosWithoutBackup < CLIENT_TIMEOUT_NANOS ? BACKUP_ALLOWANCE_NANOS : 0);
-
+        long allowanceNanos = nanosWithoutBackup < CLIENT_TIMEOUT_NANOS ? BACKUP_ALLOWANCE_NANOS : 0;
         double tolerance = TOLERANCE * Math.sqrt(REFERENCE_BYTES_PER_SECOND / bytesPerSecond);
-        return Math.clamp((double) excessNanos / (double) delayScaleNanos - tolerance, 0, 1);
+        long presentObjectiveNanos = getObjectiveNanos();
+        double congestion = 0;
+        for (DelayMonitor monitor : monitors) {
+            double excess = (double) (monitor.getExcessNanos() - allowanceNanos) / (double) delayScaleNanos - tolerance;
+            congestion = Math.max(congestion, Math.min(excess, monitor.computeOvershoot(presentObjectiveNanos)));
+        }
+        return Math.min(congestion, 1);
     }
 
     private double computeNextRate() {
@@ -190,6 +252,10 @@ public final class StreamingRate {
                 congestion > 0 ? 0 : RECOVERY_FRACTION * Math.log(Math.max(1, meanBytesPerSecond / bytesPerSecond));
         double nextBytesPerSecond = bytesPerSecond
                 * Math.exp(INCREASE_STEP + recoveryStep - MAX_DECREASE_STEP * (congestion - quietCongestion));
+        if (bytesPerSecond > minimumRate.getBytesPerSecond()) {
+            // Only the relaxed objective lowers the rate further.
+            nextBytesPerSecond = Math.max(nextBytesPerSecond, minimumRate.getBytesPerSecond());
+        }
         // The delay says nothing about a rate that was not used.
         double verifiedBytesPerSecond = Math.max(INITIAL_BYTES_PER_SECOND, 2 * usedBytesPerSecond);
         return Math.clamp(Math.min(nextBytesPerSecond, verifiedBytesPerSecond), minBytesPerSecond, maxBytesPerSecond);

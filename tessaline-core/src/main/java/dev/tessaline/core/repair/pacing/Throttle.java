@@ -164,6 +164,7 @@ public final class Throttle {
         } else if (transferDue) {
             consecutiveTransferCount++;
             runningTransferCount++;
+            rate.getMinimumRate().recordTransferTask();
             transferEndNanos = environment.clock().getTimeNanos() + TRANSFER_IDLE_NANOS;
             startTask(Priority.TRANSFER);
         }

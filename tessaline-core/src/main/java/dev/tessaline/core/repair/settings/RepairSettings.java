@@ -4,13 +4,21 @@ import dev.tessaline.core.runtime.Arguments;
 import java.time.Duration;
 
 /** The settings of streaming, continuous repair and tombstone purging. */
-public record RepairSettings(Streaming streaming, Polling polling, Purging purging) {
+public record RepairSettings(Streaming streaming, Polling polling, Purging purging, PacingSettings pacing) {
     public static final RepairSettings DEFAULT = new RepairSettings(
             new Streaming(1 << 20, 64 << 20, 4096, 8, 600_000_000, Duration.ofSeconds(3)),
             new Polling(Duration.ofMillis(200), 64 << 20),
             new Purging(Duration.ofSeconds(15), Duration.ofSeconds(60), Duration.ofMillis(250), 8192));
 
     private static final int MIN_PURGE_PAGE_WEIGHT = 2048;
+
+    public RepairSettings(Streaming streaming, Polling polling, Purging purging) {
+        this(streaming, polling, purging, PacingSettings.DEFAULT);
+    }
+
+    public RepairSettings withPacing(PacingSettings newPacing) {
+        return new RepairSettings(streaming, polling, purging, newPacing);
+    }
 
     /** Returns these settings with buffers that suit a node with {@code memoryBytes} of memory in all. */
     public RepairSettings fitToMemory(long memoryBytes) {
@@ -24,7 +32,8 @@ public record RepairSettings(Streaming streaming, Polling polling, Purging purgi
                         streaming.requestTimeout),
                 new Polling(polling.interval, (int) Math.min(polling.recentChangeBytes, memoryBytes / 128)),
                 new Purging(purging.sweepInterval, purging.minimumAge, purging.purgeDelay, (int)
-                        Math.min(purging.pageWeight, Math.max(MIN_PURGE_PAGE_WEIGHT, memoryBytes / (128 << 10)))));
+                        Math.min(purging.pageWeight, Math.max(MIN_PURGE_PAGE_WEIGHT, memoryBytes / (128 << 10)))),
+                pacing);
     }
 
     public RepairSettings withStreamingRate(long bytesPerSecond) {
@@ -37,7 +46,8 @@ public record RepairSettings(Streaming streaming, Polling polling, Purging purgi
                         bytesPerSecond,
                         streaming.requestTimeout),
                 polling,
-                purging);
+                purging,
+                pacing);
     }
 
     /**

@@ -1,5 +1,6 @@
 package dev.tessaline.core.repair.source;
 
+import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.messaging.RpcMethod;
 import dev.tessaline.core.ownership.descriptor.Entry;
@@ -31,8 +32,10 @@ import dev.tessaline.core.repair.protocol.ThrottledReply;
 import dev.tessaline.core.repair.protocol.ThrottledRequest;
 import dev.tessaline.core.repair.pull.PullContext;
 import dev.tessaline.core.repair.settings.RepairSettings;
+import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalSnapshot;
+import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Callback;
@@ -54,6 +57,8 @@ public final class RecordSource {
     private static final int MAX_WAITING_REQUESTS = 256;
 
     private final Rpc rpc;
+    private final ClusterView cluster;
+    private final LocalProcess localProcess;
 
     private final LocalCopy copy;
     private final SharedRanges sharedRanges;
@@ -73,6 +78,8 @@ public final class RecordSource {
             PullContext context, SharedRanges sharedRanges, Throttle sendThrottle, BooleanSupplier transferring) {
         this.settings = context.settings();
         this.rpc = context.peers().rpc();
+        this.cluster = context.peers().cluster();
+        this.localProcess = context.localProcess();
 
         this.copy = context.copy();
         this.rate = context.rate();
@@ -131,7 +138,10 @@ public final class RecordSource {
 
     private <Q extends Encodable, R extends Encodable> void registerThrottled(
             RpcMethod<ThrottledRequest<Q>, ThrottledReply<R>> method, ThrottledRead<Q, R> read) {
-        rpc.register(method, (_, request, reply) -> {
+        rpc.register(method, (sender, request, reply) -> {
+            if (request.priority() == Priority.TRANSFER && isInOtherRack(sender.getNodeId())) {
+                rate.getMinimumRate().recordCatchUpRequest();
+            }
             if (sendThrottle.getWaitingCount() < MAX_WAITING_REQUESTS) {
                 sendThrottle.submit(
                         request.priority(),
@@ -144,6 +154,13 @@ public final class RecordSource {
                         () -> reply.accept(new ThrottledReply<>(null)));
             }
         });
+    }
+
+    /** A handoff stays within a rack, so a transfer to such a peer restores a third copy. */
+    private boolean isInOtherRack(NodeId peerId) {
+        Member peer = cluster.getMember(peerId);
+        Member local = cluster.getMember(localProcess.getNodeId());
+        return peer != null && local != null && peer.rack() != local.rack();
     }
 
     private void readChunk(ChunkRequest request, Priority priority, Throttle.Permit permit, Consumer<Chunk> reply) {

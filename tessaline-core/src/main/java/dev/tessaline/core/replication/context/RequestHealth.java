@@ -19,7 +19,13 @@ public final class RequestHealth {
         /** A query, from entering a peer's queue to that peer's reply: the links and both data loops, without a disk. */
         PEER_QUERY,
         /** A store on the local replica for any coordinator, from its arrival until it is durable. */
-        LOCAL_STORE
+        LOCAL_STORE,
+        /** A query on the local replica for any coordinator. Only a wait for the disk counts as its duration. */
+        LOCAL_QUERY,
+        /** The lateness of a timer on a data loop, which stands for the wait of a request in its socket. */
+        LOOP_WAIT,
+        /** A datagram to the faster of two peers and back. It is timed only on a node that coordinates few rounds. */
+        LINK
     }
 
     /** The number of events and the sum of their durations. Sums may overflow, so only differences have a meaning. */
@@ -51,8 +57,10 @@ public final class RequestHealth {
     public void addEvents(Stage stage, long count, long durationNanos) {
         Adders adders = Objects.requireNonNull(totals.get(stage));
         adders.count.add(count);
-        adders.durationNanos.add(durationNanos);
-        adders.squaredMicros.add(durationNanos / 1000 * (durationNanos / 1000 / Math.max(1, count)));
+        if (durationNanos != 0) {
+            adders.durationNanos.add(durationNanos);
+            adders.squaredMicros.add(durationNanos / 1000 * (durationNanos / 1000 / Math.max(1, count)));
+        }
     }
 
     /** Returns the sum of the squares of the events' durations in microseconds. Only differences have a meaning. */

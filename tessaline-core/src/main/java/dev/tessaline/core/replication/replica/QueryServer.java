@@ -4,12 +4,14 @@ import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.replication.context.LoadFence;
 import dev.tessaline.core.replication.context.PurgeFence;
 import dev.tessaline.core.replication.context.ReplicationContext;
+import dev.tessaline.core.replication.context.RequestHealth;
 import dev.tessaline.core.replication.context.ReservationFence;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.protocol.ReplyReceiver;
 import dev.tessaline.core.replication.protocol.ReplyStatus;
 import dev.tessaline.core.replication.protocol.RequestBatch;
 import dev.tessaline.core.replication.protocol.RequestKind;
+import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.RecordStore;
@@ -21,6 +23,8 @@ final class QueryServer {
     private final PurgeFence purgeFence;
     private final LoadFence loadFence;
     private final ReservationFence reservationFence;
+    private final RequestHealth health;
+    private final Clock clock;
     private final RecordStore store;
     private final ReplyBuilder replies;
     private final ReplyBuilder.Attempt reusedAttempt = new ReplyBuilder.Attempt();
@@ -28,7 +32,9 @@ final class QueryServer {
     private final long[] valueTokens = new long[ReplyReceiver.PREFETCH_COUNT];
     private final long[] roundIds = new long[ReplyReceiver.PREFETCH_COUNT];
 
-    QueryServer(ReplicationContext context, RecordStore store, ReplyBuilder replies) {
+    QueryServer(ReplicationContext context, Clock clock, RecordStore store, ReplyBuilder replies) {
+        this.health = context.health();
+        this.clock = clock;
         this.ranges = context.ranges();
         this.purgeFence = context.purgeFence();
         this.loadFence = context.loadFence();
@@ -48,6 +54,7 @@ final class QueryServer {
             replies.addReply(reusedAttempt, readRecord(query, reusedAttempt, deadlineNanos, receiver), receiver);
         }
         receiver.finishReplies(RequestKind.QUERY, batch.getEndPosition());
+        health.addEvents(RequestHealth.Stage.LOCAL_QUERY, count, 0);
     }
 
     /**
@@ -131,6 +138,7 @@ final class QueryServer {
         private final long deadlineNanos;
         private final ReplyReceiver receiver;
         private final long replicatedRound;
+        private final long startNanos = clock.getTimeNanos();
         private boolean valueRequested;
 
         DiskRead(ReplicaRequest query, ReplyBuilder.Attempt attempt, long deadlineNanos, ReplyReceiver receiver) {
@@ -149,6 +157,7 @@ final class QueryServer {
                 store.read(found, query.getMaxValueBytes(), deadlineNanos, this);
                 return;
             }
+            health.addEvents(RequestHealth.Stage.LOCAL_QUERY, 0, clock.getTimeNanos() - startNanos);
             if (failure == null) {
                 replies.getReply().getRecord().copyRecord(found);
             }

@@ -38,7 +38,7 @@ public final class Replica implements LocalReplica {
         this.context = context;
         this.clock = environment.clock();
         replies = new ReplyBuilder(context, environment.metrics());
-        queries = new QueryServer(context, store, replies);
+        queries = new QueryServer(context, environment.clock(), store, replies);
         stores = new StoreServer(context, environment, store, replies, queries);
         scans = new ScanServer(context, store, replies);
         leaseGuard = new LeaseGuard(context.clusterClock(), clock, store::expireLease);
