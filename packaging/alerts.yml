@@ -27,7 +27,35 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is down. Its ranges have two replicas until it is restarted, replaced or removed."
+          summary: "{{ $labels.instance }} is down. Its ranges have two replicas until it is restarted or healing has replaced it."
+
+      - alert: TessalineHealingBlocked
+        expr: max by (node) (max_over_time(tessaline_problem{kind="HEALING_BLOCKED"}[1m]))
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Healing does not replace {{ $labels.node }}, so its ranges keep two copies. `tessaline status` says why."
+
+      - alert: TessalineTwoCopiesTooLong
+        expr: quantile(0.5, tessaline_cluster_under_replicated_ratio) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of keys have had two copies for 30 minutes. `tessaline status` shows the state of healing."
+
+      - alert: TessalineSparesUsedUp
+        expr: max by (rack) (tessaline_spares) == 0 and max by (rack) (max_over_time(tessaline_spares[7d])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Rack {{ $labels.rack }} has no spare left. Start a node with --spare there."
+
+      - alert: TessalineHealingPaused
+        expr: max(tessaline_healing_paused) > 0
+        for: 12h
+        labels: {severity: warning}
+        annotations:
+          summary: Healing has been paused for 12 hours. Run `tessaline healing resume` if the maintenance has ended.
 
       - alert: TessalineNodeNotReady
         expr: tessaline_ready == 0

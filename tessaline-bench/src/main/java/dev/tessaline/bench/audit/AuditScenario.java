@@ -24,6 +24,7 @@ enum AuditScenario {
     PURGES,
     MOVES,
     REPLACEMENTS,
+    DEATHS,
     TABLE_LOADS,
     PARTITIONS,
     CONFLICTS,
@@ -47,6 +48,7 @@ enum AuditScenario {
             case PURGES -> DiskScenarios.runPurges(audit);
             case MOVES -> TopologyScenarios.runMoves(audit);
             case REPLACEMENTS -> TopologyScenarios.runReplacements(audit);
+            case DEATHS -> new DeathsScenario(audit).injectFaults();
             case TABLE_LOADS -> TableLoadScenario.runTableLoads(audit);
             case PARTITIONS -> TopologyScenarios.runPartitions(audit);
             case CONFLICTS -> new ConflictScenario(audit).injectFaults();
@@ -58,7 +60,7 @@ enum AuditScenario {
 
     /** Quorum reads hide a record that a transfer lost on one replica. */
     boolean isReplicaComparisonNeeded() {
-        return EnumSet.of(LOG_GROWTH, REBOOTS, MOVES, REPLACEMENTS, TABLE_LOADS, CONFLICTS, UPGRADE)
+        return EnumSet.of(LOG_GROWTH, REBOOTS, MOVES, REPLACEMENTS, DEATHS, TABLE_LOADS, CONFLICTS, UPGRADE)
                 .contains(this);
     }
 
@@ -75,11 +77,14 @@ enum AuditScenario {
                 : Set.of(TestbedFeature.NETWORK);
     }
 
-    /** The nodes have default settings, except where all clocks are hours off and would refuse the reports. */
+    /** The nodes have default settings, except where all clocks are hours off, or healing would take hours. */
     List<String> getStartArguments() {
-        return this == CLOCK_JUMPS
-                ? List.of("--max-event-time-lead-ms=" + Duration.ofDays(1).toMillis())
-                : List.of();
+        return switch (this) {
+            case CLOCK_JUMPS ->
+                List.of("--max-event-time-lead-ms=" + Duration.ofDays(1).toMillis());
+            case DEATHS -> DeathsScenario.START_ARGUMENTS;
+            default -> List.of();
+        };
     }
 
     Duration getReportLead() {

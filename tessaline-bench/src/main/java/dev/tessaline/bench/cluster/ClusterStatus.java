@@ -27,6 +27,10 @@ public record ClusterStatus(
             long generation,
             double ownership,
             int moveCount) {
+        public boolean isSpareAndUp() {
+            return state.equals("SPARE") && liveness.equals("UP");
+        }
+
         public boolean isNormalAndUp() {
             return state.equals("NORMAL") && liveness.equals("UP");
         }

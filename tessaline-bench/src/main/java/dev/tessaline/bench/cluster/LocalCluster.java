@@ -139,6 +139,13 @@ public final class LocalCluster implements AutoCloseable {
         return proxy;
     }
 
+    /** Like {@link #addNode}, for a node that waits until healing needs it. */
+    public NodeProcess addSpare(String rack) throws IOException, InterruptedException {
+        NodeProcess node = addNode(rack);
+        node.markAsSpare();
+        return node;
+    }
+
     /** Defines a process with the name of {@code original} on another host and directory. It is not a member. */
     public NodeProcess addClone(NodeProcess original) throws IOException, InterruptedException {
         Path directory = Files.createDirectories(getDirectory().resolve("clone"));
@@ -189,7 +196,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /**
-     * Waits until every member is ready, sees exactly the members, all NORMAL and UP, reports no unavailable or
+     * Waits until every member is ready, sees exactly the members and any that are OUT, all NORMAL or SPARE and UP, reports no unavailable or
      * under-replicated range, and has the same digests as the others.
      */
     public void waitUntilSettled(Duration timeout) throws IOException, InterruptedException {
@@ -260,10 +267,13 @@ public final class LocalCluster implements AutoCloseable {
     private boolean isSettled(ClusterStatus status) {
         return status.unavailableRanges() == 0
                 && status.underReplicatedRanges() == 0
-                && status.nodes().size() == members.size()
+                && status.nodes().stream()
+                                .filter(node -> !node.state().equals("OUT"))
+                                .count()
+                        == members.size()
                 && members.stream()
                         .allMatch(node -> status.findNode(node.getName())
-                                .filter(ClusterStatus.NodeStatus::isNormalAndUp)
+                                .filter(member -> member.isNormalAndUp() || member.isSpareAndUp())
                                 .isPresent());
     }
 

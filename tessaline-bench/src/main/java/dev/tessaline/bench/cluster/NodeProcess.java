@@ -32,6 +32,7 @@ public final class NodeProcess {
     private volatile @Nullable Process process;
     private boolean proxy;
     private boolean exitExpected = true;
+    private boolean spare;
     private String launcher;
 
     private long earlierCpuNanos;
@@ -62,6 +63,10 @@ public final class NodeProcess {
     /** Sets or overrides {@code flag} of {@code tessaline start} for the node's later processes. */
     public void setOption(String flag, String value) {
         options.put(flag, value);
+    }
+
+    void markAsSpare() {
+        spare = true;
     }
 
     public String getRack() {
@@ -226,6 +231,9 @@ public final class NodeProcess {
         if (!proxy) {
             command.addAll(host.startArguments());
             command.addAll(settings.startArguments());
+        }
+        if (spare) {
+            command.add("--spare");
         }
         return command;
     }

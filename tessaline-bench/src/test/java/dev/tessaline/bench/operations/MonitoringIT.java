@@ -40,8 +40,8 @@ class MonitoringIT {
     private static final int KEY_COUNT = 300;
 
     /** These have no series on a settled, healthy cluster.  */
-    private static final Pattern CONDITIONAL_METRIC_PATTERN =
-            Pattern.compile("tessaline_(problem|move_progress_ratio)");
+    private static final Pattern CONDITIONAL_METRIC_PATTERN = Pattern.compile(
+            "tessaline_(problem|move_progress_ratio|healing_progress_ratio|healing_remaining_delay_seconds)");
 
     private static LocalCluster cluster;
 
@@ -83,7 +83,8 @@ class MonitoringIT {
         Polling.waitUntil(
                 "round trips are measured",
                 ProgramResult.TIMEOUT,
-                () -> NodeHttp.fetchMetric(cluster.getNode(0).getAddress(), "peer_round_trip_seconds") > 0);
+                () -> NodeHttp.fetchMetric(cluster.getNode(0).getAddress(), "peer_round_trip_seconds") > 0
+                        && NodeHttp.fetchMetric(cluster.getNode(0).getAddress(), "healing_remaining_exclusions") > 0);
         String exposition =
                 NodeHttp.fetchBody(cluster.getNode(0).getAddress(), "/metrics").orElseThrow();
 

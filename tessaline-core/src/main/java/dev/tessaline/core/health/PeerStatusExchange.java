@@ -221,7 +221,7 @@ public final class PeerStatusExchange {
             boolean up = view.isUp(member.id());
             if (!member.state().isDeparted()
                     && !completeRacks.get(member.rack())
-                    && (up || downCounts[member.rack()]++ < MAX_DOWN_PEERS_PER_RACK)) {
+                    && (up || (member.isActive() && downCounts[member.rack()]++ < MAX_DOWN_PEERS_PER_RACK))) {
                 completeRacks.set(member.rack(), up);
                 peers.add(table.getRecord(member));
             }

@@ -11,6 +11,8 @@ public enum ProblemKind {
     CLUSTER_TIME_UNKNOWN(Severity.CRITICAL),
     UDP_BLOCKED(Severity.WARNING),
     NODE_DOWN(Severity.WARNING),
+    HEALING_BLOCKED(Severity.WARNING),
+    SPARE_DOWN(Severity.WARNING),
     NODE_UNREACHABLE(Severity.WARNING),
     DISK_REFUSES_WRITES(Severity.WARNING),
     DISK_NEARLY_FULL(Severity.WARNING),
@@ -26,6 +28,8 @@ public enum ProblemKind {
     RESTORE_UNFINISHED(Severity.WARNING),
     /** A kind that a later release reported. */
     OTHER(Severity.WARNING),
+    HEALING_PAUSED(Severity.NOTICE),
+    NODE_EXCLUDED(Severity.NOTICE),
     WARMING_UP(Severity.NOTICE),
     FEATURE_LEVEL_HELD_BACK(Severity.NOTICE);
 

@@ -25,6 +25,8 @@ public enum AdminOperation {
     BACKUP(1),
     /** Takes a node name. */
     CONFIRM_DISK(1),
+    PAUSE_HEALING(0),
+    RESUME_HEALING(0),
     /** Returns a recovery plan as an {@link EncodedDocument}. */
     PLAN_RECOVERY(0),
     /** Takes the text of an {@link EncodedDocument} with a recovery request. */

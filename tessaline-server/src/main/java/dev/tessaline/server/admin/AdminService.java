@@ -113,6 +113,8 @@ public final class AdminService implements AdminHandler {
             }
             case CONFIRM_DISK ->
                 result -> admin.confirmDisk(text, Callback.of(result::complete, result::completeExceptionally));
+            case PAUSE_HEALING, RESUME_HEALING ->
+                result -> admin.setHealingPaused(operation == AdminOperation.PAUSE_HEALING, createCompletion(result));
             case PLAN_RECOVERY -> result -> admin.planRecovery(plan -> result.complete(EncodedDocument.of(plan)));
             case START_RECOVERY -> {
                 RecoveryRequest request = new EncodedDocument(text).decodeValue(RecoveryRequest::decode);

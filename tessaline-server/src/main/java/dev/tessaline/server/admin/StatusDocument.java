@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * The JSON of {@code GET /status} and {@code status --json}. Outside scripts depend on the field names.
  *
  * @param name the node that reports
+ * @param healing null before the node is a member, and from a release before 0.7.0
  * @param moves the most urgent moves: blocked ones first, then the oldest
  * @param blankNodes the nodes that a node without a cluster has found, itself included; empty once it knows its cluster
  */
@@ -47,6 +48,7 @@ public record StatusDocument(
         double underReplicatedFraction,
         int featureLevel,
         @Nullable Load load,
+        @Nullable HealingDocument healing,
         List<ProblemRow> problems,
         List<NodeRow> nodes,
         List<MoveRow> moves,
@@ -165,6 +167,9 @@ public record StatusDocument(
                 status.underReplicatedRanges().getRingFraction(),
                 status.featureLevel().getNumber(),
                 Load.ofCluster(status),
+                status.healing() == null || status.cluster() == null
+                        ? null
+                        : HealingDocument.of(status.healing(), status.cluster().rackNames()),
                 ProblemFinder.findProblems(status).stream().map(ProblemRow::of).toList(),
                 createNodeRows(status),
                 createMoveRows(status),

@@ -44,6 +44,7 @@ public final class Main {
             RemoveCommand.class,
             CancelCommand.class,
             RebalanceCommand.class,
+            HealingCommand.class,
             ConfirmDiskCommand.class,
             RecoverCommand.class,
             GetCommand.class,

@@ -61,11 +61,16 @@ final class RebalanceCommand extends ClientCommand {
     }
 
     private static Optional<String> describeUnsettledNodes(StatusDocument status) {
-        return StatusFormatter.describeAwaitedNodes(status, node -> !node.isUp())
+        return StatusFormatter.describeAwaitedNodes(
+                        status, node -> !node.isUp() && !node.state().isStandby())
                 .map(nodes -> nodes + "; a node that stays DOWN must be replaced or removed")
                 .or(() -> StatusFormatter.describeAwaitedNodes(
-                        status, node -> node.moveCount() > 0 || node.state() != NodeState.NORMAL))
-                .or(() -> StatusFormatter.describeUnreadyNodes(status, _ -> true));
+                        status,
+                        node -> node.moveCount() > 0
+                                || (node.state() != NodeState.NORMAL
+                                        && !node.state().isStandby())))
+                .or(() -> StatusFormatter.describeUnreadyNodes(
+                        status, node -> !node.state().isStandby()));
     }
 
     private static List<String> listNodesWithoutSpace(List<RebalanceEstimate> plan) {

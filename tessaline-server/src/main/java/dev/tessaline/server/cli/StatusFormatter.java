@@ -6,6 +6,7 @@ import dev.tessaline.core.health.OperatorText;
 import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.node.status.Load;
 import dev.tessaline.core.node.status.PlannedMove;
+import dev.tessaline.server.admin.HealingDocument;
 import dev.tessaline.server.admin.StatusDocument;
 import dev.tessaline.server.admin.StatusDocument.NodeRow;
 import dev.tessaline.server.admin.StatusDocument.ProblemRow;
@@ -31,6 +32,7 @@ final class StatusFormatter {
         return Stream.of(
                         formatSummary(status),
                         formatProblems(status),
+                        formatHealingCases(status),
                         StatusTables.formatNodes(status),
                         StatusTables.formatLoad(status),
                         StatusTables.formatMovingNodes(status),
@@ -114,13 +116,17 @@ final class StatusFormatter {
         if (status.clusterName() != null) {
             table.addRow("Cluster:", status.clusterName());
         }
+        List<NodeRow> activeNodes = status.nodes().stream()
+                .filter(node -> !node.state().isStandby())
+                .toList();
         table.addRow(
                 "Nodes:",
                 "%d of %d up, as seen by %s"
                         .formatted(
-                                status.nodes().stream().filter(NodeRow::isUp).count(),
-                                status.nodes().size(),
-                                status.name()));
+                                activeNodes.stream().filter(NodeRow::isUp).count(), activeNodes.size(), status.name()));
+        if (status.healing() != null) {
+            table.addRow("Healing:", formatHealing(status.healing()));
+        }
         List<String> requiredNames = status.nodes().stream()
                 .filter(NodeRow::mustStayUp)
                 .map(NodeRow::name)
@@ -147,6 +153,52 @@ final class StatusFormatter {
         return table.toString();
     }
 
+    private static String formatHealing(HealingDocument healing) {
+        String spares = healing.spareCounts().values().stream().allMatch(count -> count == 0)
+                ? "no spares"
+                : healing.spareCounts().entrySet().stream()
+                        .map(entry -> "%d in rack %s".formatted(entry.getValue(), entry.getKey()))
+                        .collect(Collectors.joining(", ", "spares: ", ""));
+        return "%s; %s%s"
+                .formatted(
+                        healing.dailyLimit() == 0 ? "off" : healing.paused() ? "PAUSED" : "on",
+                        spares,
+                        healing.startedLastDay() == 0
+                                ? ""
+                                : "; %d of at most %d nodes replaced in the last day"
+                                        .formatted(healing.startedLastDay(), healing.dailyLimit()));
+    }
+
+    private static String formatHealingCases(StatusDocument status) {
+        HealingDocument healing = status.healing();
+        if (healing == null) {
+            return "";
+        }
+        List<String> lines = new ArrayList<>();
+        for (HealingDocument.ReplacementRow replacement : healing.replacements()) {
+            lines.add("Healing: %s is replacing %s%s"
+                    .formatted(
+                            replacement.successor(),
+                            replacement.predecessor(),
+                            StatusTables.formatProgress(status.findNode(replacement.successor()).stream()
+                                            .toList())
+                                    .map(progress -> ": " + progress)
+                                    .orElse("")));
+        }
+        healing.outages().stream()
+                .limit(MAX_LISTED_PROBLEMS_PER_KIND)
+                .forEach(outage -> lines.add("Healing: %s has been DOWN for %s; %s"
+                        .formatted(
+                                outage.node(),
+                                OperatorText.formatSeconds(outage.downSeconds()),
+                                outage.description())));
+        if (healing.outages().size() > MAX_LISTED_PROBLEMS_PER_KIND) {
+            lines.add("... and %d more nodes that are DOWN; --json lists them"
+                    .formatted(healing.outages().size() - MAX_LISTED_PROBLEMS_PER_KIND));
+        }
+        return String.join("\n", lines);
+    }
+
     private static String formatRequests(Load load) {
         return "%s reads/s, %s writes/s, %s failures/s%s"
                 .formatted(
@@ -170,6 +222,11 @@ final class StatusFormatter {
                     .forEach(lines::add);
             if (problems.size() > maxCount) {
                 lines.add("... and %d more of kind %s; --json lists them".formatted(problems.size() - maxCount, kind));
+            }
+            if (kind.equals(ProblemKind.DISK_UNCONFIRMED.name()) && problems.size() > 1) {
+                lines.add(
+                        "If none of these %d disks was restored or cloned, `tessaline confirm-disk --all` confirms them all."
+                                .formatted(problems.size()));
             }
         });
         return String.join("\n", lines);

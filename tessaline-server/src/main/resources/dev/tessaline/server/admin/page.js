@@ -24,6 +24,8 @@ let lastStatus;
 
 const formatConstant = (name) => name.toLowerCase().replaceAll("_", " ");
 const isAlarm = (problem) => problem.severity !== "NOTICE";
+const isStandby = (node) => node.state === "SPARE" || node.state === "OUT";
+const isLeftover = (node) => node.state === "OUT" && node.liveness === "DOWN";
 const countUpNodes = (members) => members.filter((node) => node.liveness === "UP").length;
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 
@@ -35,8 +37,9 @@ function listWarnings(node) {
 }
 
 function getCondition(node) {
-  if (node.liveness === "DOWN") return "down";
-  return listWarnings(node).length ? "warning" : node.state.toLowerCase();
+  if (node.liveness === "DOWN" && !isLeftover(node)) return "down";
+  if (listWarnings(node).length) return "warning";
+  return isStandby(node) ? "standby" : node.state.toLowerCase();
 }
 
 const describeGroups = (node) => (node.groups ? `group ${node.groups.join(", ")}` : "");
@@ -97,12 +100,32 @@ function renderProblems({ problems }) {
 function renderSummary(status) {
   const createFigure = (title, text, className) =>
     createElement("div", { className }, createElement("dt", {}, title), createElement("dd", {}, text));
-  const upCount = countUpNodes(nodes);
+  const activeNodes = nodes.filter((node) => !isStandby(node));
+  const upCount = countUpNodes(activeNodes);
   updateChildren("summary", ...(!status.initialized ? [] : [
     createFigure("Keys (estimated)", formatOptional(status.load?.estimated_keys, formatNumber), ""),
     createFigure("On disk", formatOptional(status.load?.stored_bytes, formatBytes), ""),
-    createFigure("Nodes up", `${formatNumber(upCount)} of ${formatNumber(nodes.length)}`, upCount < nodes.length ? "warning" : ""),
+    createFigure("Nodes up", `${formatNumber(upCount)} of ${formatNumber(activeNodes.length)}`, upCount < activeNodes.length ? "warning" : ""),
   ]));
+}
+
+function renderHealing({ healing }) {
+  getElement("healing").hidden = !healing;
+  if (!healing) return;
+  const mode = healing.daily_limit === 0 ? "off" : healing.paused ? "paused" : "on";
+  const spares = Object.entries(healing.spare_counts).map(([rack, count]) => `${count} in rack ${rack}`).join(", ");
+  updateChildren("healing-summary", new Text(`${mode}; spares: ${spares}; ${healing.started_last_day} of at most ${healing.daily_limit} nodes replaced in the last day`));
+  const labels = [
+    ...healing.replacements.map(({ successor, predecessor }) => {
+      const fraction = nodes.find((node) => node.name === successor)?.progress?.fraction ?? 0;
+      return createLabel(`${successor} is replacing ${predecessor}: ${Math.floor(fraction * 100)}%`, "joining");
+    }),
+    ...healing.outages.slice(0, MAX_PROBLEMS_PER_KIND).map(({ node, down_seconds, description }) =>
+      createLabel(`${node} has been down for ${formatSeconds(down_seconds)}; ${description}`, "warning")),
+  ];
+  if (healing.outages.length > MAX_PROBLEMS_PER_KIND) labels.push(createLabel(`${healing.outages.length - MAX_PROBLEMS_PER_KIND} more nodes are down`, "warning"));
+  getElement("healing-cases").hidden = labels.length === 0;
+  updateChildren("healing-cases", ...labels.map((label) => createElement("li", {}, label)));
 }
 
 function createTile(node, compact) {
@@ -142,6 +165,7 @@ const NODE_COLUMNS = [
 ];
 
 function getUrgency(node) {
+  if (getCondition(node) === "standby" && !node.progress) return -1;
   if (node.liveness === "DOWN" || listWarnings(node).length) return 2;
   return node.ready && node.state === "NORMAL" && !node.must_stay_up ? 0 : 1;
 }
@@ -171,7 +195,7 @@ function createProgressPanel({ name, state, move_count, progress }) {
   }
   const total = progress.estimated_total_bytes == null ? "" : ` of about ${formatBytes(progress.estimated_total_bytes)}`;
   const timeLeft = progress.estimated_seconds_left == null ? "" : `, about ${formatSeconds(progress.estimated_seconds_left)} left`;
-  const title = `${name} is ${state === "NORMAL" ? "catching up" : formatConstant(state)}: ${Math.floor(progress.fraction * 100)}%`;
+  const title = `${name} is ${{ NORMAL: "catching up", OUT: "handing off" }[state] ?? formatConstant(state)}: ${Math.floor(progress.fraction * 100)}%`;
   return createElement("div", { className: "panel" },
     createElement("h3", {}, title),
     createElement("progress", { value: progress.fraction, ariaLabel: title }),
@@ -179,7 +203,7 @@ function createProgressPanel({ name, state, move_count, progress }) {
 }
 
 function renderMoves({ moves }) {
-  const movingNodes = nodes.filter((node) => node.progress || (node.liveness === "DOWN" && node.state !== "NORMAL"));
+  const movingNodes = nodes.filter((node) => node.progress || (node.liveness === "DOWN" && node.state !== "NORMAL" && !isStandby(node)));
   const blockedMoves = moves.filter((move) => move.blocked);
   getElement("moves").hidden = movingNodes.length + blockedMoves.length === 0;
   getElement("move-table").hidden = blockedMoves.length === 0;
@@ -219,6 +243,7 @@ function renderPage(status) {
   renderVerdict(status);
   renderSummary(status);
   renderProblems(status);
+  renderHealing(status);
   renderRing(status);
   renderNodes();
   renderMoves(status);

@@ -1,5 +1,6 @@
 package dev.tessaline.core.node.admin;
 
+import dev.tessaline.core.healing.HealingStatus;
 import dev.tessaline.core.health.KeyCountEstimator;
 import dev.tessaline.core.health.MoveProgressTracker;
 import dev.tessaline.core.health.Problem;
@@ -74,6 +75,11 @@ public final class HealthMonitor {
     /** Returns the result of the latest background poll, which only a reporter has. */
     public Optional<ClusterStatus> getClusterStatus() {
         return Optional.ofNullable(clusterStatus);
+    }
+
+    /** Returns the present state of healing, which only a reporter exports, so that the series do not grow with the cluster. */
+    public Optional<HealingStatus> getHealingStatus() {
+        return getClusterStatus().map(_ -> services.getHealing().getStatus());
     }
 
     public Map<String, Duration> getRoundTripsByPeerName() {

@@ -1,5 +1,6 @@
 package dev.tessaline.core.node.admin;
 
+import dev.tessaline.core.healing.HealingWait;
 import dev.tessaline.core.liveness.MembershipService;
 import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.node.context.ControlContext;
@@ -107,6 +108,7 @@ public final class NodeAdmin {
                     RangeSet.ALL,
                     RangeSet.ALL,
                     Availability.NONE,
+                    null,
                     List.of()));
         }
     }
@@ -225,6 +227,19 @@ public final class NodeAdmin {
                     "several members are named %s; pass the address of the intended one as --host".formatted(name));
         }
         diskConfirmation.confirmDisk(matches.contains(local) ? local : matches.getFirst(), callback);
+    }
+
+    /** Pauses or resumes healing in the whole cluster. */
+    public void setHealingPaused(boolean paused, Completion onDurable) throws AdminException {
+        if (getLocalMember().state().isDeparted() || membership.isPublishingDeparture() || membership.isIsolated()) {
+            throw new AdminException(
+                    "node %s is departing or hears no other member, so the command would not spread; pass another node as --host"
+                            .formatted(getLocalName()));
+        }
+        if (!services.getHealing().isSupported()) {
+            throw new AdminException(HealingWait.FEATURE_LEVEL.describe());
+        }
+        services.getHealing().setPaused(paused, onDurable);
     }
 
     /** Reports the unavailable ranges, and which members hold copies of them. */

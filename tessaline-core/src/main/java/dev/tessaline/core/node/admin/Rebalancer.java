@@ -65,7 +65,7 @@ final class Rebalancer {
     private static List<RebalanceEstimate> planRack(
             ClusterStatus status, int rack, TokenMap currentMap, TokenMap nextMap) {
         List<MemberStatus> nodes = status.nodes().stream()
-                .filter(node -> node.member().rack() == rack)
+                .filter(node -> node.member().rack() == rack && node.member().isActive())
                 .toList();
         double ringBytes = estimateRingBytes(nodes);
         List<RebalanceEstimate> shares = new ArrayList<>();

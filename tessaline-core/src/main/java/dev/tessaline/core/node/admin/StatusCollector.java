@@ -307,6 +307,7 @@ final class StatusCollector {
                 availability.findUnavailableRanges(),
                 availability.findUnderReplicatedRanges(),
                 availability,
+                services.getHealing().getStatus(),
                 nodes);
     }
 

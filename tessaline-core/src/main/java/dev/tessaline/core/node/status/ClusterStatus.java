@@ -1,5 +1,6 @@
 package dev.tessaline.core.node.status;
 
+import dev.tessaline.core.healing.HealingStatus;
 import dev.tessaline.core.health.HealthReport;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.node.identity.Candidate;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param candidates the blank processes that a blank node knows
  * @param unavailableRanges the ranges with fewer than two voting replicas
  * @param underReplicatedRanges the ranges with fewer than three voting replicas
+ * @param healing null while the node has not started as a member
  * @param nodes the members that have not departed, by rack and name
  */
 public record ClusterStatus(
@@ -37,6 +39,7 @@ public record ClusterStatus(
         RangeSet unavailableRanges,
         RangeSet underReplicatedRanges,
         Availability availability,
+        @Nullable HealingStatus healing,
         List<MemberStatus> nodes) {
 
     /** Returns the members for lack of which some of {@code ranges} have no working owner in a rack. */

@@ -32,6 +32,7 @@ public final class ProblemFinder {
             ProblemFinder::findUnavailableKeys,
             ProblemFinder::findFailingRequests,
             ProblemFinder::findSilentNodes,
+            HealingProblemFinder::findProblems,
             applyToMembers(ProblemFinder::findDiskProblem),
             applyToMembers(ProblemFinder::findOverload),
             applyToMembers(node -> node.getHealth().problems().stream()),
@@ -111,7 +112,7 @@ public final class ProblemFinder {
 
     private static Stream<Problem> findSilence(MemberStatus node, boolean holdsUnavailableKeys) {
         String name = node.member().name();
-        if (node.report() != null) {
+        if (node.report() != null || (!node.up() && node.member().state().isStandby())) {
             return Stream.empty();
         }
         if (node.up()) {
@@ -139,7 +140,8 @@ public final class ProblemFinder {
     private static Stream<Problem> findEmptyRacks(ClusterStatus status) {
         return Objects.requireNonNull(status.cluster()).rackNames().stream()
                 .filter(rack -> status.nodes().stream()
-                        .noneMatch(node -> node.rackName().equals(rack)))
+                        .noneMatch(node ->
+                                node.rackName().equals(rack) && node.member().isActive()))
                 .map(rack -> new Problem(
                         ProblemKind.MOVE_BLOCKED,
                         null,
@@ -156,13 +158,18 @@ public final class ProblemFinder {
                                 node -> node.rackName().equals(rack)
                                         && node.member().state().isStaying())
                         .isEmpty())
-                .flatMap(rack -> findNames(status, node -> node.rackName().equals(rack)).stream()
-                        .map(name -> new Problem(
-                                ProblemKind.MOVE_BLOCKED,
-                                name,
-                                "the leave of %s cannot finish, because every node of rack %s is leaving"
-                                        .formatted(name, rack),
-                                "run `tessaline cancel` against one of them, or add a node to that rack")));
+                .flatMap(rack ->
+                        findNames(
+                                        status,
+                                        node -> node.rackName().equals(rack)
+                                                && node.member().isActive())
+                                .stream()
+                                .map(name -> new Problem(
+                                        ProblemKind.MOVE_BLOCKED,
+                                        name,
+                                        "the leave of %s cannot finish, because every node of rack %s is leaving"
+                                                .formatted(name, rack),
+                                        "run `tessaline cancel` against one of them, or add a node to that rack")));
     }
 
     private static Stream<Problem> findDiskProblem(MemberStatus node) {
