@@ -87,7 +87,7 @@ record BlobFile(Path path) {
 
     /** Returns the size of the valid record at {@code offset}, or 0. */
     private static int measureRecord(ByteBuffer bytes, int offset, int endOffset) {
-        long maxBodyBytes = endOffset - offset - RECORD_HEADER_BYTES;
+        int maxBodyBytes = endOffset - offset - RECORD_HEADER_BYTES;
         long keyBytes = bytes.getLong(offset);
         long valueBytes = bytes.getLong(offset + Long.BYTES);
         if (keyBytes < 0 || valueBytes < 0 || keyBytes > maxBodyBytes || valueBytes > maxBodyBytes - keyBytes) {
