@@ -151,6 +151,17 @@ class RespServerTest {
     }
 
     @Test
+    void limitOfABlockCountsOnlyItsArguments() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        assertThat(client.runInline("MULTI")).isEqualTo("+OK");
+        // Each command counts 128 + 2 * 32 + 5 bytes.
+        for (int count = 0; count < 65_536 / 197; count++) {
+            assertThat(client.runInline("INCR a")).isEqualTo("+QUEUED");
+        }
+        assertThat(client.runInline("INCR a")).endsWith("must have at most 65536 bytes, got 65601");
+    }
+
+    @Test
     void runsNoBlockWhoseWatchHasFailed() throws IOException {
         Client client = startAndConnect(RespSettings.DEFAULT);
         assertThat(client.runInline("WATCH a b")).contains("must use a single key");

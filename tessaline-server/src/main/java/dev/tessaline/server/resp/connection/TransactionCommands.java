@@ -40,6 +40,7 @@ public final class TransactionCommands {
     private static final int MAX_BLOCK_BYTES = 64 << 10;
 
     private static final int STEP_OVERHEAD_BYTES = 128;
+    private static final long ARGUMENT_OVERHEAD_BYTES = 32;
     private static final Reply QUEUED = Reply.ofStatus("QUEUED");
 
     /** Stands for a command whose arguments are invalid. */
@@ -85,7 +86,11 @@ public final class TransactionCommands {
         if (definition.keys().countKeys(request.getArgumentCount()) > 1 || !block.tryBindKey(key)) {
             throw createSecondKeyError();
         }
-        long stepBytes = STEP_OVERHEAD_BYTES + request.getRawArguments().getSizeBytes();
+        long stepBytes = STEP_OVERHEAD_BYTES
+                + IntStream.range(0, request.getArgumentCount())
+                        .mapToLong(index -> ARGUMENT_OVERHEAD_BYTES
+                                + request.getRawArguments().getLength(index))
+                        .sum();
         if (block.getSizeBytes() + stepBytes > MAX_BLOCK_BYTES) {
             throw new CommandException("ERR the commands of a MULTI block must have at most %d bytes, got %d"
                     .formatted(MAX_BLOCK_BYTES, block.getSizeBytes() + stepBytes));
