@@ -1,4 +1,6 @@
-# H30: a cut-off node keeps cluster clients that use few slots (partly open)
+# H30: a cut-off node keeps cluster clients that use few slots
+
+Fixed for all libraries by the [cluster port](cluster-port.md), which also removed the disconnection of redis-py. `RedirectorTest.degradedNodeRedirectsAClientWithOneKey` shows it.
 
 **Found by** a model tester of clients: redis-py with one hash tag got `NOQUORUM` for every call, for as long as its node was cut off.
 

@@ -1,5 +1,7 @@
 # H45: a new plain connection that repeated failed keys got `MOVED` for good
 
+The [cluster port](cluster-port.md) removed the recognition of clients by their keys, and this fix with it.
+
 **Found by** a model tester of clients and requests. After an outage of one replica group, a plain client repeated the failed reports on another connection.
 
 **Cause.** Those keys depend on placement, and the fix of [H32](bug-H16-H27-wrong-redirects.md) protected only the connection on which they had failed. They passed both tests for a cluster client.

@@ -1,5 +1,7 @@
 # H55: with unequal racks, a plain connection that repeated failed keys still got `MOVED` for good
 
+The [cluster port](cluster-port.md) removed the recognition of clients by their keys, and this bug with it.
+
 **Found by** a model tester of the request fixes, on four nodes.
 
 **Cause.** Both parts of the fix of [H45](bug-H45-retried-keys-look-like-a-cluster-client.md) looked at all nodes that share any slot with this one. That is one replica group only if the groups are disjoint.

@@ -1,5 +1,7 @@
 # H64: a plain connection that repeats one replica group's keys can get `MOVED` (open)
 
+The [cluster port](cluster-port.md) removed the recognition of clients by their keys, and this bug with it.
+
 **Found by** a model tester of clients, after the fix of [H55](bug-H55-retry-connection-unequal-racks.md). 0.5.0 is worse.
 
 **How it showed.** After an outage of two replicas, 5 of 10 new plain connections that repeated the failed keys got `MOVED`, at a node that coordinates 78% of its group's slots. In a unit test with 60 equal nodes, 188 of 20,000 connections with 20 such keys are redirected. The commands are not applied.

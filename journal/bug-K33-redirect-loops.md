@@ -1,5 +1,7 @@
 # K33: nodes with different maps bounced a request until its client gave up
 
+The [cluster port](cluster-port.md) replaced this fix: the target of a redirect serves the first 10 s of misrouted commands on each connection, whatever the library. `RedirectorTest.targetWithAnotherMapServesARedirectedCommand` shows it.
+
 **Found by** a benchmark run, in 2 of 423 M requests. A returning command was served only if no other command of its slot had been redirected, and a busy slot never met that condition.
 
 **Fix.** Jedis, redis-py and go-redis read all replies before their next call. If such a client sends a command by itself, it has finished the slot's earlier ones, so the count starts again.

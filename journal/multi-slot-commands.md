@@ -1,5 +1,7 @@
 # Commands on several slots during redirects
 
+The [cluster port](cluster-port.md) later kept the three invariants, replaced most refusals by a wait, and ended both cases in which a read could overtake a redirected one.
+
 ## Problem
 
 One `MOVED` names one slot and one node, and a command on several slots has no single right node. Three bugs came from redirecting it anyway:

@@ -1,5 +1,7 @@
 # Redirects and the order of writes
 
+The recognition of clients, the checksums and the timing below were replaced in 0.7.0 by a [cluster port](cluster-port.md). The measurements of reordering still hold.
+
 ## Problem
 
 0.4.0 redirected only reads and `SETNEWER`, by replacing their replies ([client-limits.md](client-limits.md)). A pipelining client that only
