@@ -4,7 +4,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 
-/** Calls functions of the C library, outside the request path. */
+/** Calls functions of the C library. {@link #invoke} is too slow for the request path. */
 @SuppressWarnings("restricted") // The C library has no other binding.
 public final class CLibrary {
     private CLibrary() {}

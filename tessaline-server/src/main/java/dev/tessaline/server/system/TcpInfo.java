@@ -5,9 +5,6 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.nio.channels.SelectableChannel;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -39,16 +36,15 @@ public record TcpInfo(
     private static final int TOTAL_RETRANSMISSIONS_OFFSET = 100;
     private static final int MIN_RTT_MICROS_OFFSET = 148;
 
-    private static final @Nullable MethodHandle GET_DESCRIPTOR = findDescriptorGetter();
-
     /** Returns null if {@code channel} is closed or the JVM hides its descriptor. No other thread may close it meanwhile. */
     public static @Nullable TcpInfo read(SelectableChannel channel) {
-        if (GET_DESCRIPTOR == null || !channel.isOpen()) {
+        int descriptor = NativeSocket.getDescriptor(channel);
+        if (descriptor == NativeSocket.NO_DESCRIPTOR) {
             return null;
         }
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment info = arena.allocate(MIN_RTT_MICROS_OFFSET + Integer.BYTES, Long.BYTES);
-            if (!TcpSockets.tryGetOption((int) CLibrary.invoke(GET_DESCRIPTOR, channel), TCP_INFO, info, arena)) {
+            if (!TcpSockets.tryGetOption(descriptor, TCP_INFO, info, arena)) {
                 return null;
             }
             int state = info.get(JAVA_BYTE, STATE_OFFSET);
@@ -61,16 +57,6 @@ public record TcpInfo(
                     info.get(JAVA_INT, TOTAL_RETRANSMISSIONS_OFFSET),
                     Duration.ofNanos(roundTripMicros * 1000),
                     Duration.ofMillis(Math.max(0, info.get(JAVA_INT, LAST_DATA_SENT_MILLIS_OFFSET))));
-        }
-    }
-
-    /** No public API returns a socket's descriptor. The jar's manifest exports this package, except to a JVM that runs without -jar. */
-    private static @Nullable MethodHandle findDescriptorGetter() {
-        try {
-            return MethodHandles.lookup()
-                    .findVirtual(Class.forName("sun.nio.ch.SelChImpl"), "getFDVal", MethodType.methodType(int.class));
-        } catch (ReflectiveOperationException e) {
-            return null;
         }
     }
 }

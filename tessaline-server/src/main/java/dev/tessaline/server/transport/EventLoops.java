@@ -7,8 +7,6 @@ import io.netty.channel.socket.DatagramChannel;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioDatagramChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -17,8 +15,8 @@ import java.util.stream.Stream;
 
 /** The threads of a node: one control loop and a fixed number of data loops. */
 public final class EventLoops implements AutoCloseable {
-    public static final Class<? extends ServerSocketChannel> SERVER_CHANNEL = NioServerSocketChannel.class;
-    public static final Class<? extends SocketChannel> SOCKET_CHANNEL = NioSocketChannel.class;
+    public static final Class<? extends ServerSocketChannel> SERVER_CHANNEL = DirectSocketChannel.Listener.class;
+    public static final Class<? extends SocketChannel> SOCKET_CHANNEL = DirectSocketChannel.class;
     static final Class<? extends DatagramChannel> DATAGRAM_CHANNEL = NioDatagramChannel.class;
 
     private final EventLoopGroup controlGroup;

@@ -10,7 +10,9 @@ import dev.tessaline.server.resp.protocol.ReplyWriter;
 import dev.tessaline.server.resp.session.ClientSession;
 import dev.tessaline.server.resp.slots.MapSubscription;
 import dev.tessaline.server.resp.slots.Redirector;
+import dev.tessaline.server.transport.DirectSocketChannel;
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -94,6 +96,9 @@ public final class ClientConnection {
         this.writer = new ReplyWriter(channel, account, loop.encoder(), chunkBytes);
         this.socket = new ClientSocket(server, this, channel, task, loop.pauses(), reader, writer);
         this.admission = new CommandAdmission(server, loop, socket, account, task::runSoon);
+        if (channel instanceof DirectSocketChannel direct && channel.pipeline().get(SslHandler.class) == null) {
+            direct.enableDirectIo(socket, chunkBytes);
+        }
     }
 
     public ClientSocket getSocket() {

@@ -3,6 +3,7 @@ package dev.tessaline.server.resp.connection;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.server.resp.limits.TurnScheduler;
 import dev.tessaline.server.resp.protocol.ReplyWriter;
+import dev.tessaline.server.transport.DirectSocketChannel;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * Passes the events of a client's channel to its {@link ClientConnection}, and decides when the channel reads and when it closes. A
  * client that stalls while it holds memory is disconnected. Confined to the data loop of the channel.
  */
-public final class ClientSocket extends ChannelInboundHandlerAdapter {
+public final class ClientSocket extends ChannelInboundHandlerAdapter implements DirectSocketChannel.InputHandler {
     private static final Logger LOG = LoggerFactory.getLogger(ClientSocket.class);
     private static final Duration DRAIN_READ_DURATION = Duration.ofMillis(20);
     private static final long MIN_SUSPENSION_NANOS = Duration.ofMillis(100).toNanos();
@@ -56,6 +57,7 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
 
     private long burstEndNanos;
     private boolean awaitingFirstReply;
+    private boolean autoRead = true;
     private boolean closing;
     private boolean outputEnded;
     private boolean receivedInput;
@@ -86,7 +88,7 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
     }
 
     boolean isOpen() {
-        return channel.isActive();
+        return channel instanceof DirectSocketChannel direct ? direct.isConnected() : channel.isActive();
     }
 
     /** Returns the earliest time at which input that was read at {@code readNanos} may have arrived while reading was suspended. */
@@ -161,7 +163,7 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
 
     /** Answers the commands that have arrived, also those that are still in the socket buffer, and then closes. */
     public void drain() {
-        if (channel.config().isAutoRead() && connection.getUnansweredCount() == 0) {
+        if (autoRead && connection.getUnansweredCount() == 0) {
             closeAfterInput();
             return;
         }
@@ -204,7 +206,22 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        ByteBuf input = (ByteBuf) message;
+        handleInput((ByteBuf) message);
+        updateAutoRead();
+    }
+
+    @Override
+    public void handleSharedInput(ByteBuf input) {
+        try {
+            handleInput(input.retain());
+        } finally {
+            reader.copySharedInput(input);
+        }
+        updateAutoRead();
+    }
+
+    /** Takes ownership of {@code input}. */
+    private void handleInput(ByteBuf input) {
         if (closing) {
             input.release();
             return;
@@ -219,7 +236,6 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
         reader.addInput(input, arrivalNanos, estimateSendNanos(arrivalNanos));
         lastInputNanos = arrivalNanos;
         task.runNow(arrivalNanos);
-        updateAutoRead();
     }
 
     /**
@@ -282,10 +298,11 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
 
     private void updateAutoRead() {
         // A closing connection discards its input, since unread bytes would turn the close into a reset.
-        boolean autoRead = closing
+        boolean newAutoRead = closing
                 || !reader.hasInput()
                 || (connection.getSession().isAuthenticated() && reader.canReadAhead(probe.isRunning()));
-        if (autoRead != channel.config().isAutoRead()) {
+        if (newAutoRead != autoRead) {
+            autoRead = newAutoRead;
             channel.config().setAutoRead(autoRead);
             long nowNanos = server.getClock().getTimeNanos();
             if (!autoRead) {

@@ -40,6 +40,11 @@ final class RequestReader implements PendingCommand {
         inputs.add(bytes, nowNanos, inputSendNanos);
     }
 
+    /** See {@link InputQueue#copySharedInput}. */
+    void copySharedInput(ByteBuf bytes) {
+        inputs.copySharedInput(bytes);
+    }
+
     void discardInput() {
         inputs.clear();
         parser.discardPartialRequest();

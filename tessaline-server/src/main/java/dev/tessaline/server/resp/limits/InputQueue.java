@@ -58,6 +58,18 @@ public final class InputQueue {
         inputs.add(copy);
     }
 
+    /** Replaces {@code bytes} by a copy, if they are still queued, so that the caller can reuse them. */
+    @SuppressWarnings("ReferenceEquality") // ByteBuf.equals compares the content.
+    public void copySharedInput(ByteBuf bytes) {
+        Input first = inputs.peek();
+        if (first != null && first.bytes == bytes) {
+            // The copy keeps both indexes, since canReadAhead depends on the original length.
+            ByteBuf copy = bytes.copy(0, bytes.writerIndex()).readerIndex(bytes.readerIndex());
+            inputs.remove().bytes.release();
+            inputs.add(new Input(copy, first.arrivalNanos, first.earliestSendNanos, 0));
+        }
+    }
+
     public boolean isEmpty() {
         return inputs.isEmpty();
     }

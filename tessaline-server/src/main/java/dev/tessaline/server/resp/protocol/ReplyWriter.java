@@ -2,6 +2,7 @@ package dev.tessaline.server.resp.protocol;
 
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.server.system.HeapPages;
+import dev.tessaline.server.transport.DirectSocketChannel;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
@@ -262,17 +263,28 @@ public final class ReplyWriter {
 
     private void submitOutput() {
         int length = encoder.getLength();
-        // The channel counts the bytes of a buffer and not its capacity, so it must not collect many small ones.
-        if (length > 0
-                && length <= chunkBytes + 2 * MAX_COPIED_PAYLOAD_BYTES
-                && !hasBacklog()
-                && channel.bytesBeforeUnwritable() >= chunkBytes) {
-            ByteBuf chunk = channel.alloc().directBuffer(length).writeBytes(encoder.getOutput(), 0, length);
-            encoder.clear();
-            writeToChannel(chunk);
-        } else {
+        if (length == 0 || length > chunkBytes + 2 * MAX_COPIED_PAYLOAD_BYTES || hasBacklog()) {
             moveOutputToBacklog();
+            return;
         }
+        int sentBytes =
+                channel instanceof DirectSocketChannel direct ? direct.trySendBytes(encoder.getOutput(), length) : 0;
+        // The channel counts the bytes of a buffer and not its capacity, so it must not collect many small ones.
+        if (sentBytes == 0 && channel.bytesBeforeUnwritable() < chunkBytes) {
+            moveOutputToBacklog();
+            return;
+        }
+        progressed = true;
+        writtenBytes += sentBytes;
+        if (sentBytes == length) {
+            encoder.clear();
+            return;
+        }
+        ByteBuf chunk = channel.alloc()
+                .directBuffer(length - sentBytes)
+                .writeBytes(encoder.getOutput(), sentBytes, length - sentBytes);
+        encoder.clear();
+        writeToChannel(chunk);
     }
 
     private void moveOutputToBacklog() {
