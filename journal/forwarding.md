@@ -27,6 +27,7 @@ hedged read, and the coordinator has reserved the memory for the value that come
 
 - **A batch that has stored.** The plan was to send its attempts along. The coordinator that made an attempt can judge
   it by itself, and once a settled record supersedes it, the batch is free to go. So a proxy does prepare.
+- **`SET`s;** see [below](#what-the-first-version-broke).
 - **Reports,** which have always been stored blind before they propose, and come from one sender per key.
 - **Values above 64 KiB,** which would need a second memory budget with its own queue at the home.
 
@@ -55,13 +56,24 @@ incremented one key; one run each.
 | Without forwarding | 2,702 | 22 ms | 41 ms | 635 µs | 28,225 of 37,195 prepares |
 | With it | 7,087 | 8 ms | 29 ms | 255 µs | 6 of 12,498 |
 
-Six mutations cover the rules. The first test of the process id passed without that rule, because the simulator gives
+Eight mutations cover the rules. The first test of the process id passed without that rule, because the simulator gives
 each process another monotonic origin, and so the deadline rejected the batch. Real processes of one boot share the
 clock. The test now changes only the id.
 
 Forwarding removes most races from the simulator too, so a third of its seeds drop the probes.
 
-## Left open
+## What the first version broke
 
-While a write awaits a dead home, the key's other commands at that coordinator wait too, reads included. Ending it
-earlier would let the home apply it after them.
+It forwarded `SET`s too, and awaited a dead home until the deadline. Both passed 250 seeds. Then two seeds of other
+work failed the check that a healthy node fails no request: a `SET` just after another node's `DEL` had gone to a home
+that paused or died. The key's later reads timed out behind it as well.
+
+- A batch with a `SET` now stays with its coordinator, and races as before.
+- A lease ends the wait after a quarter of the timeout. Simply giving up earlier would let a paused home apply the write
+  after its successors. A fixed short deadline would fail a slow disk, so each answer extends the lease.
+- A read of the batch fails only if its own connection sent a write after it.
+
+A forwarded conditional write still depends on its home. The coordinator could fence the home with a higher ballot, but
+the history does not say which batches a ballot contained, and on a busy key there always is one. So the simulator now
+counts such a failure against the home, which it finds from the repeated messages. That is a narrower promise than
+before forwarding.

@@ -44,6 +44,11 @@ final class CallRequest<T extends @Nullable Object> extends KeyRequest {
     }
 
     @Override
+    public @Nullable Object getClient() {
+        return call.getClient();
+    }
+
+    @Override
     boolean canPostponeDeadline() {
         return call.canPostponeDeadline();
     }

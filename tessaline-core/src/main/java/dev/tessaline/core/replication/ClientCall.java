@@ -17,6 +17,11 @@ public interface ClientCall<T extends @Nullable Object> extends Callback<T> {
         return false;
     }
 
+    /** See {@link KeyRequest#getClient}. */
+    default @Nullable Object getClient() {
+        return null;
+    }
+
     /** See {@link KeyRequest#hasClientGivenUp}. */
     default boolean hasClientGivenUp(long nowNanos) {
         return false;

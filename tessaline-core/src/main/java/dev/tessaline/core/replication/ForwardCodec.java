@@ -7,9 +7,11 @@ import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.core.wire.WireFormatException;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 
-/** Encodes a forwarded {@link KeyRequest} without its key, and its outcome. Reports are never forwarded. */
+/** Encodes a forwarded {@link KeyRequest} without its key, and its outcome. */
 final class ForwardCodec {
     private final UpdateCodec updates;
 
@@ -18,33 +20,23 @@ final class ForwardCodec {
     }
 
     boolean canWrite(KeyRequest request) {
-        return !request.isReport()
-                && (request.getKind() != KeyRequest.Kind.UPDATE || updates.canWrite(request.getUpdate()));
+        return request.getKind() != KeyRequest.Kind.UPDATE || updates.canWrite(request.getUpdate());
     }
 
     void writeRequest(WireWriter writer, KeyRequest request) {
         writer.writeEnum(request.getKind());
         if (request.getKind() == KeyRequest.Kind.UPDATE) {
             updates.write(writer, request.getUpdate());
-        } else if (request.getKind() == KeyRequest.Kind.SET) {
-            RecordBuffer record = request.getRecord();
-            writer.writeLong(request.getExpiry().millis());
-            writer.writeBoolean(request.isExpiryRelative());
-            writer.writeVarInt(record.getValueLength());
-            writer.writeRaw(record.getValueBytes(), 0, record.getValueLength());
         }
     }
 
     void readRequest(WireReader reader, KeyRequest request) {
-        switch (reader.readEnum(KeyRequest.Kind.values())) {
+        KeyRequest.Kind kind = reader.readEnum(KeyRequest.Kind.values());
+        switch (kind) {
             case GET -> request.prepareGet();
-            case SET -> {
-                request.prepareSet(reader.readLong(), reader.readBoolean());
-                request.getRecord().shareValue(reader.readRaw(reader.readVarInt(VersionedValue.MAX_VALUE_BYTES)));
-            }
             case DELETE -> request.prepareDelete();
             case UPDATE -> request.prepareUpdate(updates.read(reader));
-            case SET_NEWER -> throw new WireFormatException("a forwarded batch must not contain SET_NEWER");
+            case SET, SET_NEWER -> throw new WireFormatException("a forwarded request must not be blind, got " + kind);
         }
     }
 
@@ -55,6 +47,7 @@ final class ForwardCodec {
 
     void writeSuccess(WireWriter writer, KeyRequest request, boolean keyExisted) {
         writer.writeBoolean(true);
+        writer.writeEnum(request.getKind());
         RecordBuffer record = request.getRecord();
         if (request.getKind() == KeyRequest.Kind.GET) {
             writer.writeNullable(record.toRecord());
@@ -70,18 +63,32 @@ final class ForwardCodec {
         }
     }
 
-    /** An outcome that has been decoded, but not yet given to its request. */
-    record Outcome(@Nullable RequestException failure, Runnable setResult) {}
+    /** The decoded outcome of one request. */
+    sealed interface Outcome {}
 
-    Outcome readOutcome(WireReader reader, KeyRequest request) {
-        if (!reader.readBoolean()) {
-            RequestException failure = RequestException.decode(reader);
-            return new Outcome(failure, () -> request.refusal = failure);
+    record Failure(RequestException cause) implements Outcome {}
+
+    /** {@code setResult} gives the result to a request of {@code kind}. */
+    record Success(KeyRequest.Kind kind, Consumer<KeyRequest> setResult) implements Outcome {}
+
+    List<Outcome> readOutcomes(byte[] encodedResults) {
+        var reader = new WireReader(encodedResults);
+        List<Outcome> outcomes = new ArrayList<>();
+        while (reader.getRemainingBytes() > 0) {
+            outcomes.add(
+                    reader.readBoolean()
+                            ? reader.read(this::readSuccess)
+                            : new Failure(RequestException.decode(reader)));
         }
-        if (request.getKind() == KeyRequest.Kind.GET) {
+        return outcomes;
+    }
+
+    private Success readSuccess(WireReader reader) {
+        KeyRequest.Kind kind = reader.readEnum(KeyRequest.Kind.values());
+        if (kind == KeyRequest.Kind.GET) {
             VersionedValue found = reader.readNullable(VersionedValue::decode);
             var readTime = new TimeBounds(reader.readLong(), reader.readLong());
-            return new Outcome(null, () -> {
+            return new Success(kind, request -> {
                 request.getRecord().setRecord(found);
                 request.setReadTime(readTime);
             });
@@ -89,8 +96,8 @@ final class ForwardCodec {
         Version version = Version.decode(reader);
         long expiresAtMillis = reader.readLong();
         boolean keyExisted = reader.readBoolean();
-        UpdateResult result = request.getKind() == KeyRequest.Kind.UPDATE ? updates.readResult(reader) : null;
-        return new Outcome(null, () -> {
+        UpdateResult result = kind == KeyRequest.Kind.UPDATE ? updates.readResult(reader) : null;
+        return new Success(kind, request -> {
             request.getRecord().setVersion(version.timestampMicros(), version.writeId(), expiresAtMillis);
             request.keyExisted = keyExisted;
             if (result != null) {

@@ -13,9 +13,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the batches that a {@link Forwarder} sends to this node. Each data loop has an instance, which passes a batch on
@@ -38,9 +38,12 @@ final class ForwardServer {
     private final Map<Long, SenderState> senders = new HashMap<>();
     private List<ForwardServer> servers = List.of(this);
 
-    /** The batches of one sender that this loop has started, with their results if those are kept. */
+    /** A batch that has started. It has requests while it runs, and then results if those are kept. */
+    private record Entry(@Nullable ForwardedRequests requests, ForwardedBatch.@Nullable Results results) {}
+
+    /** The batches of one sender that this loop has started. */
     private static final class SenderState {
-        final NavigableMap<Long, Optional<ForwardedBatch.Results>> batches = new TreeMap<>();
+        final NavigableMap<Long, Entry> batches = new TreeMap<>();
         long firstUnfinishedId;
         long latestDeadlineNanos;
 
@@ -118,16 +121,21 @@ final class ForwardServer {
         if (batch.batchId() < state.firstUnfinishedId) {
             return;
         }
-        Optional<ForwardedBatch.Results> earlier = state.batches.putIfAbsent(batch.batchId(), Optional.empty());
+        Entry earlier = state.batches.putIfAbsent(batch.batchId(), new Entry(requests, null));
         if (earlier != null) {
-            earlier.ifPresent(reply);
+            if (earlier.requests != null) {
+                earlier.requests.extendLease(requests);
+                reply.accept(batch.createResults(new byte[0]));
+            } else if (earlier.results != null) {
+                reply.accept(earlier.results);
+            }
             return;
         }
         requests.submitAll(encodedResults -> {
-            var results = new ForwardedBatch.Results(batch.senderId(), batch.batchId(), encodedResults);
-            if (encodedResults.length <= MAX_RETAINED_RESULT_BYTES) {
-                state.batches.replace(batch.batchId(), Optional.of(results));
-            }
+            ForwardedBatch.Results results = batch.createResults(encodedResults);
+            state.batches.replace(
+                    batch.batchId(),
+                    new Entry(null, encodedResults.length <= MAX_RETAINED_RESULT_BYTES ? results : null));
             reply.accept(results);
         });
     }

@@ -1,5 +1,6 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.replication.protocol.ForwardTicket;
 import dev.tessaline.core.replication.protocol.ForwardedBatch;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.EventLoop;
@@ -42,7 +43,7 @@ final class ForwardedRequests {
 
     private final Context context;
     private final List<Request> requests = new ArrayList<>();
-    private final long deadlineMicros;
+    private ForwardTicket leaseEnd;
     private final int sizeBytes;
     private Consumer<byte[]> onFinished = _ -> {};
     private int unfinishedCount;
@@ -51,7 +52,7 @@ final class ForwardedRequests {
     /** @throws WireFormatException if the requests of {@code batch} are malformed */
     ForwardedRequests(Context context, ForwardedBatch batch) {
         this.context = context;
-        deadlineMicros = batch.deadline().clusterTimeMicros();
+        leaseEnd = batch.deadline().addNanos(-batch.leaseMarginNanos());
         var reader = new WireReader(batch.encodedRequests());
         do {
             if (requests.size() == Forwarder.MAX_REQUEST_COUNT) {
@@ -76,6 +77,13 @@ final class ForwardedRequests {
             requests.forEach(context.service::submit);
         } else {
             requests.forEach(request -> request.onFailure(new RequestException(RequestException.Kind.OVERLOADED)));
+        }
+    }
+
+    /** Takes the lease of {@code copy}, which has the same batch, if that is longer. */
+    void extendLease(ForwardedRequests copy) {
+        if (copy.leaseEnd.monotonicNanos() - leaseEnd.monotonicNanos() > 0) {
+            leaseEnd = copy.leaseEnd;
         }
     }
 
@@ -112,10 +120,11 @@ final class ForwardedRequests {
             return false;
         }
 
-        /** The monotonic clock, which decides the deadline otherwise, may stop while the machine is suspended. */
+        /** The monotonic clock may stop while the machine is suspended. */
         @Override
         public boolean hasClientGivenUp(long nowNanos) {
-            return context.clock.getTime().earliestMicros() >= deadlineMicros;
+            return nowNanos - leaseEnd.monotonicNanos() >= 0
+                    || context.clock.getTime().earliestMicros() >= leaseEnd.clusterTimeMicros();
         }
 
         @Override

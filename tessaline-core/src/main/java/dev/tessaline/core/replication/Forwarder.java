@@ -10,10 +10,8 @@ import dev.tessaline.core.replication.round.RoundTable;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.Metrics;
-import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -24,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * Sends a batch on a contended key to the {@link ForwardServer} of the key's home, where the batches of all coordinators
  * share their proposals. The key's later requests wait, as behind any batch. Confined to one data loop.
  *
- * <p>Once a write has been sent, only its home may run it. Without an answer it is UNCERTAIN at its deadline, from
- * which on the home gives it no version. A batch of reads returns to its coordinator as soon as the home is late.
+ * <p>Once a write has been sent, only its home may run it. The home gives it a version only during a
+ * <i>lease</i>, which the sender extends while the home answers. When the lease ends, the write is UNCERTAIN, and the
+ * key's later requests still have time to run. A batch of reads returns to its coordinator as soon as the home is late.
  */
 final class Forwarder {
     /** A larger value or request is not forwarded, since only its coordinator has reserved the memory for it. */
@@ -37,7 +36,10 @@ final class Forwarder {
     private static final int REPLY_TIME_DIVISOR = 32;
 
     /** The part of the request timeout after which a write is sent again, and a read returns to its coordinator. */
-    private static final int RESEND_DELAY_DIVISOR = 16;
+    private static final int RESEND_DELAY_DIVISOR = 32;
+
+    /** The part of the request timeout for which a lease outlasts the last answer of the home. */
+    private static final int LEASE_DIVISOR = 4;
 
     private final RoundTable rounds;
     private final LocalProcess localProcess;
@@ -141,7 +143,7 @@ final class Forwarder {
     private void handleResults(ForwardedBatch.Results results) {
         Call call = results.senderId() == senderId ? calls.get(results.batchId()) : null;
         if (call != null) {
-            call.handleOutcomes(new WireReader(results.encodedResults()).read(call::readOutcomes));
+            call.handleOutcomes(codec.readOutcomes(results.encodedResults()));
         }
     }
 
@@ -152,6 +154,7 @@ final class Forwarder {
         private final ForwardedBatch message;
         private final boolean readOnly;
         private final long startNanos = rounds.getTimeNanos();
+        private long leaseEndNanos = startNanos + timeoutNanos / LEASE_DIVISOR;
         private Cancellable timer = () -> {};
 
         Call(ProposalOperation operation, HomeSelector.Home home, ForwardTicket deadline, byte[] requests) {
@@ -165,6 +168,7 @@ final class Forwarder {
                     batchId,
                     firstUnfinishedId,
                     deadline,
+                    0,
                     operation.batch.getKey().toKey(),
                     requests);
             readOnly = operation.findLastWrite() == null;
@@ -173,11 +177,11 @@ final class Forwarder {
         void start() {
             calls.put(message.batchId(), this);
             forwardedRequests.add(operation.batch.countRequests());
-            home.send(message);
             if (readOnly) {
+                home.send(message);
                 timer = rounds.getLoop().schedule(homes.getProbeTimeout(), this::checkReads);
             } else {
-                scheduleResend(timeoutNanos / RESEND_DELAY_DIVISOR);
+                sendWrites();
             }
         }
 
@@ -194,39 +198,56 @@ final class Forwarder {
             });
         }
 
-        private void scheduleResend(long delayNanos) {
-            long remainingNanos = operation.batch.getFirst().getDeadlineNanos() - rounds.getTimeNanos();
+        private void sendWrites() {
+            long deadlineNanos = operation.batch.getFirst().getDeadlineNanos();
+            long leaseMarginNanos = Math.max(0, deadlineNanos - leaseEndNanos);
+            long remainingNanos = deadlineNanos - leaseMarginNanos - rounds.getTimeNanos();
             if (remainingNanos <= 0) {
                 finish();
                 home.avoidFor(timeoutNanos);
                 operation.batch.failAfterStore();
                 return;
             }
-            timer = rounds.getLoop().schedule(Duration.ofNanos(Math.min(delayNanos, remainingNanos)), () -> {
-                if (delayNanos < remainingNanos) {
-                    home.send(message);
-                }
-                scheduleResend(2 * delayNanos);
-            });
+            home.send(message.withLeaseMargin(leaseMarginNanos));
+            timer = rounds.getLoop()
+                    .schedule(
+                            Duration.ofNanos(Math.min(timeoutNanos / RESEND_DELAY_DIVISOR, remainingNanos)),
+                            this::sendWrites);
         }
 
-        private List<ForwardCodec.Outcome> readOutcomes(WireReader reader) {
-            List<ForwardCodec.Outcome> outcomes = new ArrayList<>();
-            for (KeyRequest request = operation.batch.getFirst(); request != null; request = request.next) {
-                outcomes.add(codec.readOutcome(reader, request));
+        private boolean matchesRequests(List<ForwardCodec.Outcome> outcomes) {
+            KeyRequest request = operation.batch.getFirst();
+            for (ForwardCodec.Outcome outcome : outcomes) {
+                if (request == null
+                        || (outcome instanceof ForwardCodec.Success success && success.kind() != request.getKind())) {
+                    return false;
+                }
+                request = request.next;
             }
-            return outcomes;
+            return request == null;
         }
 
         private void handleOutcomes(List<ForwardCodec.Outcome> outcomes) {
+            if (outcomes.isEmpty()) {
+                leaseEndNanos = rounds.getTimeNanos() + timeoutNanos / LEASE_DIVISOR;
+            } else if (matchesRequests(outcomes)) {
+                finishBatch(outcomes);
+            }
+        }
+
+        private void finishBatch(List<ForwardCodec.Outcome> outcomes) {
             if (outcomes.stream().allMatch(Call::isRefusedByHome)) {
                 home.avoidFor(timeoutNanos);
                 returnBatch();
                 return;
             }
             finish();
-            outcomes.forEach(outcome -> outcome.setResult().run());
+            int index = 0;
             for (KeyRequest request = operation.batch.getFirst(); request != null; request = request.next) {
+                switch (outcomes.get(index++)) {
+                    case ForwardCodec.Success success -> success.setResult().accept(request);
+                    case ForwardCodec.Failure failure -> request.refusal = failure.cause();
+                }
                 operation.batch.recordValue(request.getRecord());
             }
             operation.batch.complete();
@@ -234,9 +255,8 @@ final class Forwarder {
 
         /** Returns whether the request was not applied, for a reason that need not hold at this coordinator. */
         private static boolean isRefusedByHome(ForwardCodec.Outcome outcome) {
-            RequestException failure = outcome.failure();
-            return failure != null
-                    && switch (failure.getKind()) {
+            return outcome instanceof ForwardCodec.Failure failure
+                    && switch (failure.cause().getKind()) {
                         case NOQUORUM, OVERLOADED, NOTREADY -> true;
                         default -> false;
                     };

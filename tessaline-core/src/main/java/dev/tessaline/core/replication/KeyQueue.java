@@ -214,17 +214,20 @@ final class KeyQueue {
             }
         }
 
-        /** Fails the writes after a store was sent, and the reads that must precede one. The others join the next batch. */
+        /** Fails the writes after a store was sent, and the reads that a write of their client follows. The others join the next batch. */
         void failAfterStore() {
-            Set<KeyRequest> trailingReads = new HashSet<>();
+            Set<KeyRequest> repeatableReads = new HashSet<>();
             for (KeyRequest request = first; request != null; request = request.next) {
                 if (request.isRead()) {
-                    trailingReads.add(request);
+                    repeatableReads.add(request);
                 } else {
-                    trailingReads.clear();
+                    Object client = request.getClient();
+                    repeatableReads.removeIf(
+                            read -> client == null || read.getClient() == null || client.equals(read.getClient()));
                 }
             }
-            refuseRequests(request -> trailingReads.contains(request) ? null : request.isRead() ? noQuorum : uncertain);
+            refuseRequests(
+                    request -> repeatableReads.contains(request) ? null : request.isRead() ? noQuorum : uncertain);
         }
 
         /** Fails the requests whose time is up. Nothing was stored, so the others join the next batch. */

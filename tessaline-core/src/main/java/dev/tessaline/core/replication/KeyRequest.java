@@ -152,6 +152,11 @@ public abstract class KeyRequest {
         return false;
     }
 
+    /** Returns an object that is the same for all requests whose order must be kept, or null if that holds for all. */
+    public @Nullable Object getClient() {
+        return null;
+    }
+
     public final Kind getKind() {
         return kind;
     }
@@ -160,9 +165,12 @@ public abstract class KeyRequest {
         return new Expiry(expiryMillis, expiryRelative);
     }
 
-    /** A job's update decides its retries by the state that it has met, which only the coordinator that runs it sees. */
+    /**
+     * A blind write stays with its coordinator, where no single node's death fails it. So does the write of a job, which
+     * decides its retries by the state that it has met.
+     */
     boolean isForwardable() {
-        return getRequestId() == null;
+        return kind != Kind.SET && !isReport() && getRequestId() == null;
     }
 
     /** See {@link ClientCall#canPostponeDeadline}. */

@@ -315,7 +315,8 @@ final class MixedWorkload {
                 }
                 counts.merge("mixed %s %s".formatted(name, call.getOutcome()), 1L, Long::sum);
             });
-            workload.trackCall(coordinator, call, () -> {
+            boolean blind = name.equals("SET") || name.equals("SETNEWER");
+            workload.trackCall(coordinator, call, blind ? List.of() : List.of(keyClient.getKey()), () -> {
                 RequestException failure = call.getFailure();
                 if (needsUpgrade && failure != null && failure.getKind() == RequestException.Kind.ERR) {
                     return true;

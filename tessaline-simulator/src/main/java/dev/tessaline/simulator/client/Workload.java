@@ -2,6 +2,7 @@ package dev.tessaline.simulator.client;
 
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.simulator.client.WorkloadSettings.RequestKind;
 import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
 import dev.tessaline.simulator.time.Scheduler;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -29,6 +31,7 @@ public final class Workload {
     private static final int MAX_SCAN_RECORD_COUNT = 20;
 
     private final NodeRegistry nodes;
+    private final ForwardObserver forwards;
     private final CheckedClient client;
     private final WorkloadSettings settings;
     private final Scheduler scheduler;
@@ -48,6 +51,7 @@ public final class Workload {
         this.settings = settings;
         this.scheduler = nodes.getSimulation().getScheduler();
         this.random = nodes.getSimulation().createRandom();
+        this.forwards = new ForwardObserver(nodes);
         this.registerKeys = createKeys("key");
         this.eventKeys = createKeys(CheckedClient.EVENT_KEY_PREFIX);
     }
@@ -180,19 +184,33 @@ public final class Workload {
             return;
         }
         SimulatedNode coordinator = members.get(random.nextInt(members.size()));
-        trackCall(coordinator, startRequest(coordinator, keyIndex), () -> false);
+        RequestKind kind = settings.requestKinds()
+                .get(random.nextInt(settings.requestKinds().size()));
+        List<Key> forwardableKeys = switch (kind) {
+            case SET, SET_WITH_EXPIRY, SET_NEWER -> List.of();
+            case GET, DELETE -> List.of(registerKeys.get(keyIndex));
+            case GET_EVENT, REPORT_LIFECYCLE -> List.of(eventKeys.get(keyIndex));
+            case SCAN -> registerKeys;
+        };
+        trackCall(coordinator, startRequest(coordinator, kind, keyIndex), forwardableKeys, () -> false);
     }
 
-    /** A failure for which {@code isExpectedFailure} holds does not count against {@code coordinator}. */
-    void trackCall(SimulatedNode coordinator, Call call, BooleanSupplier isExpectedFailure) {
+    /**
+     * A failure for which {@code isExpectedFailure} holds is not counted. Another counts against {@code coordinator}, or
+     * against the home that has left a forwarded write on one of {@code forwardableKeys} unanswered.
+     */
+    void trackCall(SimulatedNode coordinator, Call call, List<Key> forwardableKeys, BooleanSupplier isExpectedFailure) {
         openCount++;
+        long startNanos = scheduler.getTimeNanos();
         call.addListener(() -> {
             openCount--;
             if (call.isSuccessful()) {
                 successCount++;
             } else if (coordinator.isRunning() && !isExpectedFailure.getAsBoolean()) {
-                failureCounts.merge(coordinator, 1L, Long::sum);
-                firstFailures.computeIfAbsent(coordinator, _ -> "at %s: %s".formatted(scheduler.getTime(), call));
+                SimulatedNode node = Objects.requireNonNullElse(
+                        forwards.findLateHome(coordinator, forwardableKeys, call, startNanos), coordinator);
+                failureCounts.merge(node, 1L, Long::sum);
+                firstFailures.computeIfAbsent(node, _ -> "at %s: %s".formatted(scheduler.getTime(), call));
             }
         });
     }
@@ -217,11 +235,10 @@ public final class Workload {
         };
     }
 
-    private Call startRequest(SimulatedNode coordinator, int keyIndex) {
+    private Call startRequest(SimulatedNode coordinator, RequestKind kind, int keyIndex) {
         Key key = registerKeys.get(keyIndex);
         long nowMillis = nodes.getSimulation().getTrueTimeMillis();
-        return switch (settings.requestKinds()
-                .get(random.nextInt(settings.requestKinds().size()))) {
+        return switch (kind) {
             case GET -> client.startGet(coordinator, key);
             case SET -> client.startSet(coordinator, key);
             case DELETE -> client.startDelete(coordinator, key);

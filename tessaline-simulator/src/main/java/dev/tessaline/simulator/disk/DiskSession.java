@@ -92,7 +92,18 @@ public final class DiskSession implements RecordStore, MetadataStore {
     @Override
     public void write(PackedRecords records, long deadlineNanos, Completion completion) {
         // The records are decoded at the sync, so a caller that reuses them before the completion stores wrong ones.
-        mutations.submitMutation(() -> records.toList().forEach(disk::mergeRecord), deadlineNanos, completion);
+        mutations.submitMutation(() -> mergeRecords(records), deadlineNanos, completion);
+    }
+
+    private void mergeRecords(PackedRecords records) {
+        List<KeyedValue> decoded = records.toList();
+        for (int index = 0; index < decoded.size(); index++) {
+            KeyedValue record = decoded.get(index);
+            disk.mergeRecord(record);
+            if (record.value().equals(disk.getImage().getValue(record.key()))) {
+                records.markStoredUnchanged(index);
+            }
+        }
     }
 
     @Override

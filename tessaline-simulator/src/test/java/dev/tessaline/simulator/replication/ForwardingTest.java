@@ -3,12 +3,19 @@ package dev.tessaline.simulator.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.Coordinator;
 import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.replication.command.Append;
+import dev.tessaline.core.replication.context.ReplicationSettings;
 import dev.tessaline.core.replication.protocol.ForwardTicket;
 import dev.tessaline.core.replication.protocol.ForwardedBatch;
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.simulator.client.SimulatedCall;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.environment.Packet;
 import dev.tessaline.simulator.replication.StaticCluster.TestNode;
@@ -16,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,14 +61,14 @@ class ForwardingTest extends ProposalFixture {
         List<CompletableFuture<Long>> results =
                 IntStream.range(0, 1000).mapToObj(_ -> startIncrement(proposer)).toList();
         CompletableFuture<String> read = proposer.get(KEY);
-        CompletableFuture<?> write = proposer.set(KEY, "last");
+        CompletableFuture<?> write = proposer.delete(KEY);
 
         assertThat(results.stream().map(cluster::awaitResult))
                 .containsExactlyElementsOf(
                         LongStream.rangeClosed(2, 1001).boxed().toList());
         assertThat(cluster.awaitResult(read)).isEqualTo("1001");
         cluster.awaitResult(write);
-        assertThat(readValue()).isEqualTo("last");
+        assertThat(readValue()).isNull();
         assertThat(batches).hasSizeGreaterThan(3);
     }
 
@@ -161,17 +169,18 @@ class ForwardingTest extends ProposalFixture {
                 .send(
                         Lane.DATA,
                         home.member.address(),
-                        new ForwardedBatch(sent.senderId(), sent.batchId(), 0, deadline, KEY, sent.encodedRequests()));
+                        new ForwardedBatch(
+                                sent.senderId(), sent.batchId(), 0, deadline, 0, KEY, sent.encodedRequests()));
         runFor(20);
 
         assertThat(readValue()).isEqualTo(expectedValue);
     }
 
     @Test
-    void aWriteThatArrivesAfterItsDeadlineDoesNotUndoALaterOne() {
+    void aWriteThatArrivesAfterItsLeaseDoesNotUndoALaterOne() {
         contendKey();
         NetworkRule held = network.hold(ForwardingTest::isBatch);
-        assertThat(cluster.awaitFailure(proposer.set(KEY, "late"))).isEqualTo(RequestException.Kind.UNCERTAIN);
+        assertThat(cluster.awaitFailure(proposer.delete(KEY))).isEqualTo(RequestException.Kind.UNCERTAIN);
         cluster.awaitResult(proposer.set(KEY, "repeated"));
 
         held.release();
@@ -184,7 +193,7 @@ class ForwardingTest extends ProposalFixture {
     void aSuspendedHomeDoesNotUndoALaterWrite() {
         contendKey();
         NetworkRule held = network.hold(ForwardingTest::isBatch);
-        CompletableFuture<?> late = proposer.set(KEY, "late");
+        CompletableFuture<?> late = proposer.delete(KEY);
         runFor(5);
         Runnable resume = home.host.suspend();
         held.release();
@@ -195,6 +204,53 @@ class ForwardingTest extends ProposalFixture {
         runFor(100);
 
         assertThat(readValue()).isEqualTo("repeated");
+    }
+
+    @Test
+    void aHomeThatDiesFailsOnlyTheConditionalWritesThatItHad() {
+        contendKey();
+        network.addSendListener(packet -> {
+            if (isBatch(packet) && home.host.isRunning()) {
+                home.host.crash();
+            }
+        });
+        var _ = proposer.get(KEY);
+        CompletableFuture<VersionedValue> readOfOtherClient =
+                startAsClient("other", call -> proposer.coordinator.get(KEY, call));
+        CompletableFuture<VersionedValue> readBeforeWrite =
+                startAsClient("writer", call -> proposer.coordinator.get(KEY, call));
+        CompletableFuture<WriteResult> forwarded =
+                startAsClient("writer", call -> proposer.coordinator.delete(KEY, call));
+        runFor(10);
+        CompletableFuture<?> laterWrite = proposer.set(KEY, "later");
+        CompletableFuture<String> laterRead = proposer.get(KEY);
+
+        assertThat(cluster.awaitFailure(forwarded)).isEqualTo(RequestException.Kind.UNCERTAIN);
+        assertThat(cluster.awaitFailure(readBeforeWrite)).isEqualTo(RequestException.Kind.NOQUORUM);
+        assertThat(cluster.awaitResult(readOfOtherClient).value()).isEqualTo(toBytes("1"));
+        cluster.awaitResult(laterWrite);
+        assertThat(cluster.awaitResult(laterRead)).isEqualTo("later");
+    }
+
+    @Test
+    void aSlowHomeKeepsItsLease() {
+        contendKey();
+        NetworkRule prepares = holdPrepares(home, first, second, third);
+        CompletableFuture<Long> result = startIncrement(proposer);
+        runFor(900);
+        prepares.release();
+
+        assertThat(cluster.awaitResult(result)).isEqualTo(2);
+        assertThat(proposer.host.getMetrics().getCount("coordinator_proposals")).isZero();
+    }
+
+    @Test
+    void aSetIsNotForwarded() {
+        contendKey();
+
+        cluster.awaitResult(proposer.set(KEY, "value"));
+
+        assertThat(batches).isEmpty();
     }
 
     @Test
@@ -253,6 +309,24 @@ class ForwardingTest extends ProposalFixture {
 
         assertThat(batches).isEmpty();
         assertThat(readValue()).hasSize(100_001);
+    }
+
+    private <T> CompletableFuture<T> startAsClient(String client, Consumer<ClientCall<T>> request) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        Environment environment =
+                proposer.host.getProcess().getDataLoops().getFirst().environment();
+        request.accept(
+                new SimulatedCall<T>(
+                        environment,
+                        ReplicationSettings.DEFAULT.requestTimeout(),
+                        1024,
+                        Callback.of(result::complete, result::completeExceptionally)) {
+                    @Override
+                    public Object getClient() {
+                        return client;
+                    }
+                });
+        return result;
     }
 
     private void contendKey() {

@@ -178,6 +178,11 @@ public abstract sealed class KeyOperation extends KeyRequest permits SingleKeyCo
     }
 
     @Override
+    public final Object getClient() {
+        return connection;
+    }
+
+    @Override
     public final boolean isOnlyRequestOfClient() {
         return connection.getAdmission().getRunningCount() == 1;
     }

@@ -1,0 +1,62 @@
+package dev.tessaline.simulator.client;
+
+import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.core.replication.protocol.ForwardedBatch;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.simulator.environment.Packet;
+import dev.tessaline.simulator.environment.SimulatedHost;
+import dev.tessaline.simulator.node.NodeRegistry;
+import dev.tessaline.simulator.node.SimulatedNode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the home on which a failed call has depended, from the forwarded batches on the network. */
+final class ForwardObserver {
+    private final NodeRegistry nodes;
+    private final Map<Source, Resend> lastResends = new HashMap<>();
+    private final Map<BatchId, Long> sendCounts = new HashMap<>();
+
+    private record Source(SimulatedHost host, Key key) {}
+
+    private record BatchId(long senderId, long batchId) {}
+
+    private record Resend(SimulatedHost home, long timeNanos) {}
+
+    ForwardObserver(NodeRegistry nodes) {
+        this.nodes = nodes;
+        nodes.getSimulation().getNetwork().addSendListener(this::observePacket);
+    }
+
+    /**
+     * Returns the node to which {@code coordinator} has sent a batch on one of {@code keys} again since {@code startNanos}.
+     * It does so only for writes whose results are late. Returns null if there is none, or {@code call} did not time out.
+     */
+    @Nullable
+    SimulatedNode findLateHome(SimulatedNode coordinator, List<Key> keys, Call call, long startNanos) {
+        RequestException failure = call.getFailure();
+        return failure == null || !failure.getKind().isTimeout()
+                ? null
+                : keys.stream()
+                        .map(key -> lastResends.get(new Source(coordinator.getHost(), key)))
+                        .filter(resend -> resend != null && resend.timeNanos >= startNanos)
+                        .map(resend -> nodes.getNode(resend.home.getName()))
+                        .findFirst()
+                        .orElse(null);
+    }
+
+    private void observePacket(Packet packet) {
+        if (packet.type() == ForwardedBatch.TYPE) {
+            ForwardedBatch batch = ForwardedBatch.decode(new WireReader(packet.payload()));
+            if (sendCounts.merge(new BatchId(batch.senderId(), batch.batchId()), 1L, Long::sum) > 1) {
+                lastResends.put(
+                        new Source(packet.source(), batch.key()),
+                        new Resend(
+                                packet.destination(),
+                                nodes.getSimulation().getScheduler().getTimeNanos()));
+            }
+        }
+    }
+}
