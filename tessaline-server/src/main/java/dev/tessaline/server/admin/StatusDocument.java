@@ -8,6 +8,7 @@ import dev.tessaline.core.node.status.Availability;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.node.status.ClusterStatus.MemberReport;
 import dev.tessaline.core.node.status.ClusterStatus.MemberStatus;
+import dev.tessaline.core.node.status.HealingSummary;
 import dev.tessaline.core.node.status.Load;
 import dev.tessaline.core.node.status.MoveProgress;
 import dev.tessaline.core.node.status.ProblemFinder;
@@ -48,7 +49,7 @@ public record StatusDocument(
         double underReplicatedFraction,
         int featureLevel,
         @Nullable Load load,
-        @Nullable HealingDocument healing,
+        @Nullable HealingSummary healing,
         List<ProblemRow> problems,
         List<NodeRow> nodes,
         List<MoveRow> moves,
@@ -169,7 +170,7 @@ public record StatusDocument(
                 Load.ofCluster(status),
                 status.healing() == null || status.cluster() == null
                         ? null
-                        : HealingDocument.of(status.healing(), status.cluster().rackNames()),
+                        : HealingSummary.of(status.healing(), status.cluster().rackNames()),
                 ProblemFinder.findProblems(status).stream().map(ProblemRow::of).toList(),
                 createNodeRows(status),
                 createMoveRows(status),

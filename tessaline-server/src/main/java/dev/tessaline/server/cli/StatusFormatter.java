@@ -4,9 +4,9 @@ import static dev.tessaline.core.health.OperatorText.formatNames;
 
 import dev.tessaline.core.health.OperatorText;
 import dev.tessaline.core.health.ProblemKind;
+import dev.tessaline.core.node.status.HealingSummary;
 import dev.tessaline.core.node.status.Load;
 import dev.tessaline.core.node.status.PlannedMove;
-import dev.tessaline.server.admin.HealingDocument;
 import dev.tessaline.server.admin.StatusDocument;
 import dev.tessaline.server.admin.StatusDocument.NodeRow;
 import dev.tessaline.server.admin.StatusDocument.ProblemRow;
@@ -153,7 +153,7 @@ final class StatusFormatter {
         return table.toString();
     }
 
-    private static String formatHealing(HealingDocument healing) {
+    private static String formatHealing(HealingSummary healing) {
         String spares = healing.spareCounts().values().stream().allMatch(count -> count == 0)
                 ? "no spares"
                 : healing.spareCounts().entrySet().stream()
@@ -170,12 +170,12 @@ final class StatusFormatter {
     }
 
     private static String formatHealingCases(StatusDocument status) {
-        HealingDocument healing = status.healing();
+        HealingSummary healing = status.healing();
         if (healing == null) {
             return "";
         }
         List<String> lines = new ArrayList<>();
-        for (HealingDocument.ReplacementRow replacement : healing.replacements()) {
+        for (HealingSummary.ReplacementRow replacement : healing.replacements()) {
             lines.add("Healing: %s is replacing %s%s"
                     .formatted(
                             replacement.successor(),

@@ -5,9 +5,9 @@ import dev.tessaline.core.health.Measure;
 import dev.tessaline.core.health.Problem;
 import dev.tessaline.core.node.admin.HealthMonitor;
 import dev.tessaline.core.node.status.ClusterStatus;
+import dev.tessaline.core.node.status.HealingSummary;
 import dev.tessaline.core.node.status.MoveProgress;
 import dev.tessaline.core.ring.RangeSet;
-import dev.tessaline.server.admin.HealingDocument;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.List;
 import java.util.Locale;
@@ -61,10 +61,10 @@ public final class HealthMetrics {
     }
 
     private static void registerHealingGauges(PrometheusMetrics metrics, HealthMonitor monitor) {
-        Supplier<Optional<HealingDocument>> healing = () -> monitor.getClusterStatus()
+        Supplier<Optional<HealingSummary>> healing = () -> monitor.getClusterStatus()
                 .map(ClusterStatus::cluster)
                 .flatMap(cluster ->
-                        monitor.getHealingStatus().map(status -> HealingDocument.of(status, cluster.rackNames())));
+                        monitor.getHealingStatus().map(status -> HealingSummary.of(status, cluster.rackNames())));
         metrics.registerGaugeFamily(
                 "spares",
                 "Spares that are UP; only reporters export the series on healing.",
@@ -89,7 +89,7 @@ public final class HealthMetrics {
                 series -> healing.get()
                         .ifPresent(state -> state.outages().stream()
                                 .collect(Collectors.toMap(
-                                        HealingDocument.OutageRow::node, outage -> outage, (first, _) -> first))
+                                        HealingSummary.OutageRow::node, outage -> outage, (first, _) -> first))
                                 .values()
                                 .forEach(outage -> series.call(
                                         (double) outage.remainingDelaySeconds(), outage.node(), outage.reason()))));

@@ -1,4 +1,4 @@
-package dev.tessaline.server.admin;
+package dev.tessaline.core.node.status;
 
 import dev.tessaline.core.healing.HealingStatus;
 import dev.tessaline.core.health.OperatorText;
@@ -8,12 +8,12 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The field {@code healing} of the {@link StatusDocument}. Outside scripts depend on the field names.
+ * The state of healing for operators. It is part of the status document, so outside scripts depend on the field names.
  *
  * @param startedLastDay the exclusions that count against {@code dailyLimit}, which is 0 if healing is off
  * @param spareCounts the spares that are UP, for each rack
  */
-public record HealingDocument(
+public record HealingSummary(
         boolean paused,
         int startedLastDay,
         int dailyLimit,
@@ -28,11 +28,11 @@ public record HealingDocument(
     /** A spare that rebuilds the ranges of {@code predecessor}. Its row among the nodes has the progress. */
     public record ReplacementRow(String successor, String predecessor) {}
 
-    public static HealingDocument of(HealingStatus status, List<String> rackNames) {
+    public static HealingSummary of(HealingStatus status, List<String> rackNames) {
         Map<String, Integer> spareCounts = new TreeMap<>();
         rackNames.forEach(rackName -> spareCounts.put(rackName, 0));
         status.spares().forEach(spare -> spareCounts.merge(rackNames.get(spare.rack()), 1, Integer::sum));
-        return new HealingDocument(
+        return new HealingSummary(
                 status.paused(),
                 status.startedLastDayCount(),
                 status.dailyLimit(),
