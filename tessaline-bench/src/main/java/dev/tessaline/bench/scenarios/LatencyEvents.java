@@ -65,20 +65,23 @@ final class LatencyEvents {
     }
 
     private static String formatSummary(Event event, Timeline timeline, double endSeconds, LatencySummary steady) {
-        double worstMillis = timeline.splitIntoWindows(event.startSeconds(), endSeconds, 1).stream()
-                .mapToDouble(window -> window.latency().count() == 0
+        List<Double> p99s = timeline.splitIntoWindows(event.startSeconds(), endSeconds, 1).stream()
+                .map(window -> window.latency().count() == 0
                         ? LatencySummary.FAILED
                         : window.latency().p99Millis())
-                .max()
-                .orElse(0);
+                .toList();
+        double limitMillis = Math.max(MAX_P99_MILLIS, 2 * steady.p99Millis());
+        double worstMillis = p99s.stream().max(Double::compare).orElse(0.0);
         long failureCount =
                 timeline.mergePoints(event.startSeconds(), endSeconds).failureCount();
-        boolean met = failureCount == 0 && worstMillis <= Math.max(MAX_P99_MILLIS, 2 * steady.p99Millis());
-        return "SUMMARY %s: failed %d, worst second's p99 %s, %s"
+        return "SUMMARY %s: failed %d, worst p99 %s in second %d, %d of %d s above the limit: %s"
                 .formatted(
                         event.name(),
                         failureCount,
                         LatencySummary.formatPercentile("%.1f ms", worstMillis),
-                        met ? "met" : "MISSED");
+                        p99s.indexOf(worstMillis),
+                        p99s.stream().filter(p99 -> p99 > limitMillis).count(),
+                        p99s.size(),
+                        failureCount == 0 && worstMillis <= limitMillis ? "met" : "MISSED");
     }
 }
