@@ -103,7 +103,7 @@ class StartSettingsTest {
             insecure =           | line 2: setting 'insecure' has no value
             port 7000            | line 2: expected 'name = value'
             tokens = 4           | line 2: setting 'tokens' appears twice
-            port = 64000         | --port must be in [1, 63535], got 64000
+            port = 64000         | --port must be in [1, 62535], got 64000
             memory = 512         | --memory must be at least 64m, got 512 bytes
             listen = 192.0.2.1   | needs a cluster secret
             password = p         | --password needs --admin-password or --cluster-secret
@@ -115,6 +115,7 @@ class StartSettingsTest {
             advertise = a..b     | --advertise: 'a..b' is not a valid host name or IP address
             advertise = 127.0.0.256 | --advertise: '127.0.0.256' is not a valid host name or IP address
             advertise = a:64000  | --advertise: port must be in [1, 63535], got 64000
+            advertise = a:63000  | the port of --advertise must be in [1, 62535], got 63000
             advertise = 0.0.0.0  | --advertise must be an address that peers and clients can connect to
             advertise = [::]:1   | --advertise must be an address that peers and clients can connect to
             listen = 127.0.0.1:1 | set the port with --port
