@@ -9,6 +9,7 @@ import dev.tessaline.bench.jmh.MicrobenchmarkCommand;
 import dev.tessaline.bench.load.Workload;
 import dev.tessaline.bench.load.WorkloadOptions;
 import dev.tessaline.bench.repair.CatchUpCommand;
+import dev.tessaline.bench.repair.RebuildCommand;
 import dev.tessaline.bench.repair.StreamingCommand;
 import dev.tessaline.bench.report.MergeCommand;
 import dev.tessaline.bench.report.RunOptions;
@@ -46,6 +47,7 @@ import picocli.CommandLine.Option;
             ColdDataCommand.class,
             CatchUpCommand.class,
             StreamingCommand.class,
+            RebuildCommand.class,
             BackupBenchCommand.class,
             ScenarioCommand.class,
             FaultsCommand.class,

@@ -98,7 +98,7 @@ public final class StreamingCommand extends RepairBenchmark implements Callable<
         endPhase.accept("replacement");
     }
 
-    /** Counts the record bytes that some nodes receive from the creation of this object. */
+    /** Counts the bytes of records and files that some nodes receive from the creation of this object. */
     private static final class Move {
         private final String name;
         private final List<NodeProcess> receivers;
@@ -133,7 +133,8 @@ public final class StreamingCommand extends RepairBenchmark implements Callable<
         private double fetchReceivedBytes() throws InterruptedException {
             double byteCount = 0;
             for (NodeProcess receiver : receivers) {
-                byteCount += NodeHttp.fetchMetric(receiver.getAddress(), "streaming_received_bytes_total");
+                byteCount += NodeHttp.fetchMetric(receiver.getAddress(), "streaming_received_bytes_total")
+                        + NodeHttp.fetchMetric(receiver.getAddress(), "streaming_received_file_bytes_total");
             }
             return byteCount;
         }

@@ -89,6 +89,8 @@ public interface RecordStore {
     /** Returns a loader for {@code range}, which the caller must close. */
     RecordLoader openLoader(TokenRange range);
 
+    StoreFiles getFiles();
+
     /** Returns whether background work is so far behind that more bulk writes would soon make all writes wait for it. */
     default boolean isBacklogged() {
         return false;

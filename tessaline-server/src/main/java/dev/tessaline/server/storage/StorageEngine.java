@@ -92,6 +92,7 @@ public final class StorageEngine implements Closeable {
                 health,
                 committer,
                 new TableLoaders(databases.records(), loadDirectory, health, committer.getCheckpointThread()),
+                new StorageFiles(databases.records(), health, committer.getCheckpointThread()),
                 new PurgeScanner(databases.records()),
                 new PointReader(databases.records(), health),
                 new BackgroundReader("storage-scan", SCAN_THREAD_COUNT, health),
@@ -210,6 +211,7 @@ public final class StorageEngine implements Closeable {
                 lease;
                 databases) {
             backend.health().verifyDirectory();
+            backend.files().close();
             backend.committer().close();
             backend.loaders().close();
             backend.pointReader().close();

@@ -19,6 +19,7 @@ import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.RecordLoader;
 import dev.tessaline.core.store.RecordStore;
 import dev.tessaline.core.store.StorageException;
+import dev.tessaline.core.store.StoreFiles;
 import dev.tessaline.server.storage.cold.ScanKind;
 import dev.tessaline.server.storage.hot.ChangeReader;
 import dev.tessaline.server.storage.hot.Prefetcher;
@@ -43,6 +44,7 @@ final class StorageSession implements RecordStore, MetadataStore {
             StorageHealth health,
             Committer committer,
             TableLoaders loaders,
+            StorageFiles files,
             PurgeScanner purgeScanner,
             PointReader pointReader,
             BackgroundReader scanReader,
@@ -126,6 +128,11 @@ final class StorageSession implements RecordStore, MetadataStore {
     @Override
     public RecordLoader openLoader(TokenRange range) {
         return backend.loaders().openLoader(this, loop);
+    }
+
+    @Override
+    public StoreFiles getFiles() {
+        return backend.files().openSession(loop);
     }
 
     @Override

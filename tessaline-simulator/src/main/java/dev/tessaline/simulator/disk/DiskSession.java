@@ -19,6 +19,7 @@ import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.RecordLoader;
 import dev.tessaline.core.store.RecordStore;
 import dev.tessaline.core.store.StorageException;
+import dev.tessaline.core.store.StoreFiles;
 import dev.tessaline.core.store.VersionedValue;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -46,6 +47,7 @@ public final class DiskSession implements RecordStore, MetadataStore {
     private final EventLoop loop;
     private final MutationQueue mutations;
     private final RandomGenerator random;
+    private final StoreFiles files;
     private RangeSet loadingRanges = RangeSet.EMPTY;
 
     DiskSession(SimulatedDisk disk, EventLoop loop, MutationQueue mutations, RandomGenerator random) {
@@ -53,6 +55,7 @@ public final class DiskSession implements RecordStore, MetadataStore {
         this.loop = loop;
         this.mutations = mutations;
         this.random = random;
+        this.files = new SimulatedFiles(disk, this, mutations, random);
     }
 
     @Override
@@ -125,6 +128,11 @@ public final class DiskSession implements RecordStore, MetadataStore {
         checkNotLoading(RangeSet.of(range));
         loadingRanges = loadingRanges.union(RangeSet.of(range));
         return new SimulatedLoader(disk, this, mutations, range);
+    }
+
+    @Override
+    public StoreFiles getFiles() {
+        return files;
     }
 
     @Override
@@ -279,7 +287,7 @@ public final class DiskSession implements RecordStore, MetadataStore {
         return new Page<>(items, !iterator.hasNext());
     }
 
-    private <T extends @Nullable Object> void readLater(Supplier<T> reader, Callback<T> callback) {
+    <T extends @Nullable Object> void readLater(Supplier<T> reader, Callback<T> callback) {
         StorageException failure = disk.drawReadFailure();
         if (failure != null) {
             loop.schedule(disk.drawLatency(), () -> callback.onFailure(failure));

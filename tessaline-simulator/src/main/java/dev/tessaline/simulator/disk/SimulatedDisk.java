@@ -34,6 +34,7 @@ public final class SimulatedDisk {
     private final LongSupplier bootClockMicros;
     private final LongSupplier wallClockMicros;
     private final List<DiskSession> sessions = new ArrayList<>();
+    private final StagingArea stagingArea;
     private DiskImage image = new DiskImage();
     private DiskCondition condition = DiskCondition.INTACT;
     private DiskFreshness freshness = DiskFreshness.UNPROVED;
@@ -62,6 +63,7 @@ public final class SimulatedDisk {
             Scheduler scheduler, RandomGenerator random, LongSupplier bootClockMicros, LongSupplier wallClockMicros) {
         this.scheduler = scheduler;
         this.random = random;
+        this.stagingArea = new StagingArea(random);
         this.bootClockMicros = bootClockMicros;
         this.wallClockMicros = wallClockMicros;
     }
@@ -87,6 +89,7 @@ public final class SimulatedDisk {
         List<DiskSession> openSessions = List.copyOf(sessions);
         sessions.clear();
         openSessions.forEach(DiskSession::losePower);
+        stagingArea.forgetVerifications();
     }
 
     public DiskInspection inspect() {
@@ -135,7 +138,12 @@ public final class SimulatedDisk {
         return image;
     }
 
+    public StagingArea getStagingArea() {
+        return stagingArea;
+    }
+
     public void wipe() {
+        stagingArea.retainFiles(List.of());
         replaceImage(new DiskImage(), DiskCondition.INTACT);
     }
 

@@ -125,6 +125,7 @@ record RunParameters(
                 new RepairSettings.Streaming(
                         random.drawElement(List.of(1, 200, 1 << 16)),
                         1000,
+                        random.drawElement(List.of(1L, 1L, Long.MAX_VALUE)),
                         random.drawElement(List.of(2, 8, 4096)),
                         random.drawElement(List.of(1, 2, 8)),
                         random.drawElement(List.of(LOW_BYTES_PER_SECOND, 400_000_000)),

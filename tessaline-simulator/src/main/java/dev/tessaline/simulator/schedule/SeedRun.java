@@ -90,6 +90,7 @@ public final class SeedRun {
         }
         counts.put("virtual seconds", context.scheduler.getTime().toSeconds());
         counts.put("claims withdrawn", cluster.getNodes().sumCounter("ownership_events", "event", "claim_withdrawn"));
+        counts.put("stores cloned", cluster.getNodes().sumCounter("streaming_clones"));
         counts.put("requests forwarded", cluster.getNodes().sumCounter("coordinator_forwarded"));
         counts.put("messages", cluster.getNetwork().getTraffic().getMessageCount());
         return new SeedResult(seed, runKind, traceHash, counts, failure);

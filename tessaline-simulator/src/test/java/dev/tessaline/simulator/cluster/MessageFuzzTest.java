@@ -15,6 +15,9 @@ import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.node.context.NodeListener;
 import dev.tessaline.core.node.context.NodeMessages;
 import dev.tessaline.core.node.identity.CreationAttempt;
+import dev.tessaline.core.repair.protocol.FileProtocol;
+import dev.tessaline.core.repair.protocol.Priority;
+import dev.tessaline.core.repair.protocol.ThrottledRequest;
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
@@ -24,6 +27,7 @@ import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.StoreFile;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.wire.Empty;
 import dev.tessaline.core.wire.Encodable;
@@ -168,6 +172,14 @@ class MessageFuzzTest {
             sendRequest(
                     NodeMessages.RESERVE_FOR_LEVEL_4.type(),
                     new NodeMessages.ReservationRequest(new CreationAttempt(1, 1, "a1"), null));
+            // The stores are too small for a clone.
+            sendRequest(FileProtocol.CREATE_SNAPSHOT.type(), new FileProtocol.SnapshotId(1));
+            sendRequest(FileProtocol.DELETE_SNAPSHOT.type(), new FileProtocol.SnapshotId(1));
+            sendRequest(
+                    FileProtocol.READ_FILE.type(),
+                    new ThrottledRequest<>(
+                            Priority.TRANSFER,
+                            new FileProtocol.FileChunkRequest(new StoreFile("table-0", 1, 1), 0, 1)));
             runStep(() -> cluster.join("b2"));
             runStep(() -> cluster.getNodes().getRunningMembers().forEach(this::requestRebalance));
             runStep(() -> cluster.getNode("c1").crash());

@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
 final class RepairOnlyCluster {
     static final int VALUE_BYTES = 200;
     static final RepairSettings SETTINGS = new RepairSettings(
-            new RepairSettings.Streaming(8192, 16_384, 128, 4, 1_000_000, Duration.ofSeconds(5)),
+            new RepairSettings.Streaming(8192, 16_384, Long.MAX_VALUE, 128, 4, 1_000_000, Duration.ofSeconds(5)),
             new RepairSettings.Polling(Duration.ofMillis(200), 16_384),
             new RepairSettings.Purging(Duration.ofSeconds(2), Duration.ofSeconds(5), Duration.ofSeconds(1), 64));
 
@@ -144,6 +144,11 @@ final class RepairOnlyCluster {
             waitUntil(
                     "the transfer has an outcome", () -> merged.union(rejected).equals(ranges));
             return merged;
+        }
+
+        @Override
+        public boolean allowsClone() {
+            return true;
         }
 
         @Override

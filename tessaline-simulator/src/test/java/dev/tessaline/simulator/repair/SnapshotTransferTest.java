@@ -115,7 +115,7 @@ class SnapshotTransferTest {
         RepairOnlyCluster slowCluster = new RepairOnlyCluster(
                 1,
                 new RepairSettings(
-                        new RepairSettings.Streaming(8192, 16_384, 128, 4, 8192, Duration.ofSeconds(1)),
+                        new RepairSettings.Streaming(8192, 16_384, Long.MAX_VALUE, 128, 4, 8192, Duration.ofSeconds(1)),
                         SETTINGS.polling(),
                         SETTINGS.purging()));
         Replica slowSource = slowCluster.addReplica();

@@ -37,6 +37,11 @@ public interface RangeTransfer {
 
     /** Validates the source and receives the outcome, a part of the ranges at a time. */
     interface Listener {
+        /** Returns whether the ranges are being taken over, so that a clone of either witness may precede the transfer. */
+        default boolean allowsClone() {
+            return false;
+        }
+
         /** Returns whether a chunk counts that the source read while its state for {@code range} was {@code state}. */
         boolean isValidSource(TokenRange range, ReplicaState state);
 

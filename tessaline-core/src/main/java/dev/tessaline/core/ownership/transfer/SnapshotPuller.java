@@ -47,7 +47,7 @@ public final class SnapshotPuller {
     /** Merges a snapshot of {@code range} that {@code source} takes after the current cycle is committed. */
     public void startPull(LocalRange range, MoveKind purpose, NodeId source, Predicate<ReplicaState> validator) {
         BatchedTransfer transfer = queuedTransfers.computeIfAbsent(
-                new TransferKey(purpose, source), _ -> new BatchedTransfer(nextTransferId++));
+                new TransferKey(purpose, source), _ -> new BatchedTransfer(nextTransferId++, purpose));
         transfer.ranges.add(range.getTokens());
         range.getWork()
                 .pulls
@@ -119,10 +119,17 @@ public final class SnapshotPuller {
 
     private final class BatchedTransfer implements RangeTransfer.Listener {
         private final long id;
+        private final MoveKind purpose;
         private final List<TokenRange> ranges = new ArrayList<>();
 
-        BatchedTransfer(long id) {
+        BatchedTransfer(long id, MoveKind purpose) {
             this.id = id;
+            this.purpose = purpose;
+        }
+
+        @Override
+        public boolean allowsClone() {
+            return purpose == MoveKind.TAKEOVER;
         }
 
         @Override

@@ -11,6 +11,7 @@ import dev.tessaline.core.repair.persistence.ChangeLogGaps;
 import dev.tessaline.core.repair.persistence.CursorTable;
 import dev.tessaline.core.repair.persistence.PurgeBoundsTable;
 import dev.tessaline.core.repair.persistence.RestoreMarker;
+import dev.tessaline.core.repair.protocol.CopyProtocol;
 import dev.tessaline.core.repair.protocol.CopyState;
 import dev.tessaline.core.repair.protocol.FingerprintCache;
 import dev.tessaline.core.repair.protocol.Intervals;
@@ -23,6 +24,7 @@ import dev.tessaline.core.replication.context.LoadFence;
 import dev.tessaline.core.replication.context.ReservationFence;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalSnapshot;
+import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Completions;
@@ -243,6 +245,18 @@ public final class LocalCopy {
      */
     public RangeSet getSalvagedRanges() {
         return salvagedRanges.subtract(findOwnedRanges(salvagedRanges));
+    }
+
+    /**
+     * Records that this copy has every record that {@code peer} held after it sent {@code description}, in the intervals of
+     * its bounds {@code source}.
+     */
+    public void inheritFromSource(
+            NodeId peer, CopyProtocol.Description description, List<Interval<PurgeBounds>> source) {
+        RangeSet ranges = Intervals.getRanges(source);
+        cursors.putCursor(peer, ranges, description.head());
+        cursors.inheritCursors(description.cursors(), ranges);
+        inheritBounds(source);
     }
 
     /** Records that the intervals of {@code source} have merged every record of a copy with those bounds. */

@@ -19,6 +19,7 @@ public final class MinimumRate {
     private final Duration deadline;
     private final PublishedRanges publishedRanges;
     private LongSupplier storedBytesSource = () -> 0;
+    private long incomingBytes;
     private long transferEndNanos;
     private long catchUpEndNanos;
     private long nextRefreshNanos;
@@ -37,6 +38,11 @@ public final class MinimumRate {
         storedBytesSource = source;
     }
 
+    /** Sets the size of the store that this node is cloning, which its own store does not show until the end. */
+    public void setIncomingBytes(long byteCount) {
+        incomingBytes = byteCount;
+    }
+
     /** Notes that a peer is catching up from this node, which no local range state shows. */
     public void recordCatchUpRequest() {
         catchUpEndNanos = clock.getTimeNanos() + ACTIVITY_NANOS;
@@ -53,7 +59,11 @@ public final class MinimumRate {
                                     .getSnapshot()
                                     .findRanges(MinimumRate::lacksCopy)
                                     .isEmpty());
-            bytesPerSecond = applies ? 1e9 * (double) storedBytesSource.getAsLong() / (double) deadline.toNanos() : 0;
+            bytesPerSecond = applies
+                    ? 1e9
+                            * (double) Math.max(incomingBytes, storedBytesSource.getAsLong())
+                            / (double) deadline.toNanos()
+                    : 0;
         }
         return bytesPerSecond;
     }

@@ -27,6 +27,18 @@ public final class Intervals {
         return ranges.intersect(RangeSet.of(new TokenRange(Long.MIN_VALUE, lastToken)));
     }
 
+    /** Returns the start of {@code ranges} that has about {@code fraction} of their tokens. */
+    public static RangeSet getFraction(RangeSet ranges, double fraction) {
+        double remainingFraction = fraction * ranges.getRingFraction();
+        for (TokenRange range : ranges.getRanges()) {
+            if (remainingFraction < range.getRingFraction()) {
+                return getPrefix(ranges, (long) (range.first() + Math.scalb(remainingFraction, Long.SIZE)));
+            }
+            remainingFraction -= range.getRingFraction();
+        }
+        return ranges;
+    }
+
     /** Returns up to {@code maxCount} ranges from the start of {@code ranges}. */
     public static RangeSet getFirstRanges(RangeSet ranges, int maxCount) {
         List<TokenRange> list = ranges.getRanges();

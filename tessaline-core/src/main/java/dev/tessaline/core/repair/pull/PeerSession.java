@@ -211,7 +211,7 @@ public final class PeerSession implements LocalCopy.Writer {
     }
 
     /** Runs {@code step} after {@code delay}, unless the session has ended by then. */
-    void schedule(Duration delay, Runnable step) {
+    public void schedule(Duration delay, Runnable step) {
         context.environment().loop().schedule(delay, () -> continueIfOpen(null, step));
     }
 

@@ -4,12 +4,18 @@ import dev.tessaline.core.runtime.Metrics;
 
 /** The counters of this package. */
 public record PullMetrics(
-        Metrics.Counter checkedChanges, Metrics.Counter comparedKeys, Metrics.Counter refusedCursors) {
+        Metrics.Counter checkedChanges,
+        Metrics.Counter comparedKeys,
+        Metrics.Counter refusedCursors,
+        Metrics.Counter receivedFileBytes,
+        Metrics.Counter repeatedFiles) {
     static PullMetrics register(Metrics metrics) {
         return new PullMetrics(
                 metrics.registerCounter("repair_checked_changes", "Writes of peers checked against the local copy"),
                 metrics.registerCounter("repair_compared_keys", "Local keys hashed for full comparisons"),
+                metrics.registerCounter("repair_refused_cursors", "Cursors that a peer's change log no longer reached"),
+                metrics.registerCounter("streaming_received_file_bytes", "Bytes of files received for clones"),
                 metrics.registerCounter(
-                        "repair_refused_cursors", "Cursors that a peer's change log no longer reached"));
+                        "streaming_repeated_files", "Files fetched again because they were corrupt or unreadable"));
     }
 }

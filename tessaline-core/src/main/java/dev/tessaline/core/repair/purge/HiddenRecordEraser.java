@@ -57,8 +57,13 @@ public final class HiddenRecordEraser {
                 new ScanPosition(stored == null ? RangeSet.ALL : new WireReader(stored).read(RangeSet::decode), null);
     }
 
+    /** Returns whether the store may still hold a hidden record. */
+    public boolean isUnfinished() {
+        return !position.ranges().isEmpty();
+    }
+
     public void start() {
-        if (!position.ranges().isEmpty()) {
+        if (isUnfinished()) {
             waitForLevel(Duration.ZERO);
         }
     }

@@ -6,7 +6,7 @@ import java.time.Duration;
 /** The settings of streaming, continuous repair and tombstone purging. */
 public record RepairSettings(Streaming streaming, Polling polling, Purging purging, PacingSettings pacing) {
     public static final RepairSettings DEFAULT = new RepairSettings(
-            new Streaming(1 << 20, 64 << 20, 4096, 8, 600_000_000, Duration.ofSeconds(3)),
+            new Streaming(1 << 20, 64 << 20, 64 << 20, 4096, 8, 600_000_000, Duration.ofSeconds(3)),
             new Polling(Duration.ofMillis(200), 64 << 20),
             new Purging(Duration.ofSeconds(15), Duration.ofSeconds(60), Duration.ofMillis(250), 8192));
 
@@ -26,6 +26,7 @@ public record RepairSettings(Streaming streaming, Polling polling, Purging purgi
                 new Streaming(
                         (int) Math.min(streaming.chunkBytes, memoryBytes / 1024),
                         streaming.loadBytes,
+                        streaming.minCloneBytes,
                         streaming.pageHeaderCount,
                         streaming.maxConcurrentChunks,
                         streaming.bytesPerSecond,
@@ -41,6 +42,7 @@ public record RepairSettings(Streaming streaming, Polling polling, Purging purgi
                 new Streaming(
                         streaming.chunkBytes,
                         streaming.loadBytes,
+                        streaming.minCloneBytes,
                         streaming.pageHeaderCount,
                         streaming.maxConcurrentChunks,
                         bytesPerSecond,
@@ -55,6 +57,7 @@ public record RepairSettings(Streaming streaming, Polling polling, Purging purgi
      *
      * @param chunkBytes a chunk ends with the record that reaches this size
      * @param loadBytes a new copy makes the chunks of a range durable together, up to this size
+     * @param minCloneBytes a store with fewer bytes of table files is streamed, which keeps its hot keys in the log
      * @param pageHeaderCount the number of keys that one request compares, or reads from the change log
      * @param maxConcurrentChunks the chunks that a node receives at a time, and the chunks that it reads for others
      * @param bytesPerSecond the rate at which a node receives chunks, and the rate at which it sends them
@@ -62,6 +65,7 @@ public record RepairSettings(Streaming streaming, Polling polling, Purging purgi
     public record Streaming(
             int chunkBytes,
             int loadBytes,
+            long minCloneBytes,
             int pageHeaderCount,
             int maxConcurrentChunks,
             long bytesPerSecond,

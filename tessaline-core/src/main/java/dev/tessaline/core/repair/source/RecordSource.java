@@ -1,8 +1,6 @@
 package dev.tessaline.core.repair.source;
 
-import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.Rpc;
-import dev.tessaline.core.messaging.RpcMethod;
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.repair.copy.KeyLookup;
@@ -28,14 +26,10 @@ import dev.tessaline.core.repair.protocol.PeerCursors;
 import dev.tessaline.core.repair.protocol.Priority;
 import dev.tessaline.core.repair.protocol.PurgeBounds;
 import dev.tessaline.core.repair.protocol.RecordBatch;
-import dev.tessaline.core.repair.protocol.ThrottledReply;
-import dev.tessaline.core.repair.protocol.ThrottledRequest;
 import dev.tessaline.core.repair.pull.PullContext;
 import dev.tessaline.core.repair.settings.RepairSettings;
-import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalSnapshot;
-import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Callback;
@@ -43,7 +37,6 @@ import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Page;
 import dev.tessaline.core.store.RecordHeader;
-import dev.tessaline.core.wire.Encodable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -54,37 +47,26 @@ import java.util.function.Consumer;
  * when its queue is full, storage fails, or background repair asks for a salvaged record, and the receiver retries.
  */
 public final class RecordSource {
-    private static final int MAX_WAITING_REQUESTS = 256;
-
     private final Rpc rpc;
-    private final ClusterView cluster;
-    private final LocalProcess localProcess;
 
     private final LocalCopy copy;
     private final SharedRanges sharedRanges;
     private final BooleanSupplier transferring;
-    private final Throttle sendThrottle;
+    private final ThrottledServer throttledServer;
     private final StreamingRate rate;
     private final RepairSettings.Streaming settings;
     private final Metrics.Counter sentBytes;
-
-    @FunctionalInterface
-    private interface ThrottledRead<Q, R> {
-        void run(Q request, Priority priority, Throttle.Permit permit, Consumer<R> reply);
-    }
 
     /** @param transferring tells whether this node sends or receives a transfer */
     public RecordSource(
             PullContext context, SharedRanges sharedRanges, Throttle sendThrottle, BooleanSupplier transferring) {
         this.settings = context.settings();
         this.rpc = context.peers().rpc();
-        this.cluster = context.peers().cluster();
-        this.localProcess = context.localProcess();
 
         this.copy = context.copy();
         this.rate = context.rate();
         this.sharedRanges = sharedRanges;
-        this.sendThrottle = sendThrottle;
+        this.throttledServer = new ThrottledServer(context, sendThrottle);
         this.transferring = transferring;
         this.sentBytes = context.environment()
                 .metrics()
@@ -104,9 +86,10 @@ public final class RecordSource {
         rpc.register(
                 CopyProtocol.RESOLVE,
                 (_, request, reply) -> copy.getFeed().resolveFingerprints(request, Callback.of(reply, _ -> {})));
-        registerThrottled(CopyProtocol.READ_CHUNK, this::readChunk);
-        registerThrottled(CopyProtocol.COMPARE, (hashes, _, permit, reply) -> compareBlocks(hashes, permit, reply));
-        registerThrottled(CopyProtocol.FETCH, this::fetchRecords);
+        throttledServer.register(CopyProtocol.READ_CHUNK, this::readChunk);
+        throttledServer.register(
+                CopyProtocol.COMPARE, (hashes, _, permit, reply) -> compareBlocks(hashes, permit, reply));
+        throttledServer.register(CopyProtocol.FETCH, this::fetchRecords);
     }
 
     private Description describeCopy(RangeSet ranges) {
@@ -134,33 +117,6 @@ public final class RecordSource {
         return Fingerprints.hashEncoding(ranges) == check.rangesHash()
                 ? copy.getFeed().answerChangeCheck(check.cursor(), ranges)
                 : ChangeCheckReply.UNKNOWN;
-    }
-
-    private <Q extends Encodable, R extends Encodable> void registerThrottled(
-            RpcMethod<ThrottledRequest<Q>, ThrottledReply<R>> method, ThrottledRead<Q, R> read) {
-        rpc.register(method, (sender, request, reply) -> {
-            if (request.priority() == Priority.TRANSFER && isInOtherRack(sender.getNodeId())) {
-                rate.getMinimumRate().recordCatchUpRequest();
-            }
-            if (sendThrottle.getWaitingCount() < MAX_WAITING_REQUESTS) {
-                sendThrottle.submit(
-                        request.priority(),
-                        permit -> read.run(
-                                request.body(),
-                                request.priority(),
-                                permit,
-                                result -> reply.accept(new ThrottledReply<>(result))),
-                        settings.requestTimeout().dividedBy(2),
-                        () -> reply.accept(new ThrottledReply<>(null)));
-            }
-        });
-    }
-
-    /** A handoff stays within a rack, so a transfer to such a peer restores a third copy. */
-    private boolean isInOtherRack(NodeId peerId) {
-        Member peer = cluster.getMember(peerId);
-        Member local = cluster.getMember(localProcess.getNodeId());
-        return peer != null && local != null && peer.rack() != local.rack();
     }
 
     private void readChunk(ChunkRequest request, Priority priority, Throttle.Permit permit, Consumer<Chunk> reply) {

@@ -88,9 +88,7 @@ final class SnapshotAttempt implements RangePull.Listener {
 
     @Override
     public void onPulled(RangeSet ranges) {
-        context.copy().getCursors().putCursor(session.getPeer(), ranges, description.head());
-        context.copy().getCursors().inheritCursors(description.cursors(), ranges);
-        context.copy().inheritBounds(Intervals.select(sourceBounds, ranges));
+        context.copy().inheritFromSource(session.getPeer(), description, Intervals.select(sourceBounds, ranges));
         listener.onMerged(ranges);
         finishRanges(ranges);
     }

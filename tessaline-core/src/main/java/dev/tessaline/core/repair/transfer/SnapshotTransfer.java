@@ -60,6 +60,9 @@ final class SnapshotTransfer implements RangeTransfer.Transfer, RangeTransfer.Li
 
     @Override
     public long getLastProgressNanos() {
+        if (manager.getCloner().isDeferred(this)) {
+            return manager.getCloner().getLastProgressNanos();
+        }
 
         return session == null ? lastProgressNanos : session.getLastProgressNanos(lastProgressNanos);
     }
@@ -73,6 +76,24 @@ final class SnapshotTransfer implements RangeTransfer.Transfer, RangeTransfer.Li
         manager.removeTransfer(this);
     }
 
+    RangeSet getUnmergedRanges() {
+        return unmergedRanges;
+    }
+
+    void addTransferredBytes(long byteCount) {
+        transferredBytes += byteCount;
+    }
+
+    void rejectAllRanges() {
+        onRejected(unreportedRanges);
+    }
+
+    /** Starts the transfer, possibly long after its creation. */
+    void start() {
+        lastProgressNanos = context.getTimeNanos();
+        startAttempt();
+    }
+
     RangeSet getUnreportedMergedRanges() {
         return unreportedRanges.subtract(unmergedRanges);
     }
@@ -81,7 +102,7 @@ final class SnapshotTransfer implements RangeTransfer.Transfer, RangeTransfer.Li
         return failureCount == 0;
     }
 
-    void startAttempt() {
+    private void startAttempt() {
         if (cancelled || unmergedRanges.isEmpty()) {
             return;
         }

@@ -17,6 +17,7 @@ import java.util.List;
 public final class TransferManager implements RangeTransfer {
     private final PullContext context;
     private final Throttle sendThrottle;
+    private final StoreCloner cloner;
     private final Metrics.Counter retries;
     private final List<SnapshotTransfer> transfers = new ArrayList<>();
     private final List<PeerSession> preparations = new ArrayList<>();
@@ -24,6 +25,7 @@ public final class TransferManager implements RangeTransfer {
     public TransferManager(PullContext context, Throttle sendThrottle) {
         this.context = context;
         this.sendThrottle = sendThrottle;
+        this.cloner = new StoreCloner(context);
         Metrics metrics = context.environment().metrics();
         this.retries = metrics.registerCounter("streaming_retries", "Times that a transfer resumed after a failure");
         metrics.registerGauge("streaming_transfers", "Snapshot transfers that this node is receiving", transfers::size);
@@ -34,8 +36,14 @@ public final class TransferManager implements RangeTransfer {
         abortPreparations(ranges);
         SnapshotTransfer transfer = new SnapshotTransfer(context, this, source, ranges, listener);
         if (!ranges.isEmpty()) {
+            boolean deferred = listener.allowsClone()
+                    && transfers.stream().allMatch(cloner::isDeferred)
+                    && cloner.tryDefer(transfer);
             transfers.add(transfer);
-            transfer.startAttempt();
+            if (!deferred) {
+                cloner.abandonClone();
+                transfer.start();
+            }
         }
         return transfer;
     }
@@ -72,18 +80,24 @@ public final class TransferManager implements RangeTransfer {
         return sendThrottle.isServingTransfer() || transfers.stream().anyMatch(SnapshotTransfer::isSourceAnswering);
     }
 
+    StoreCloner getCloner() {
+        return cloner;
+    }
+
     void countRetry() {
         retries.increment();
     }
 
     public RangeSet findPartlyMergedRanges() {
         return RangeSet.of(transfers.stream()
-                .flatMap(transfer -> transfer.getUnreportedMergedRanges().getRanges().stream())
-                .toList());
+                        .flatMap(transfer -> transfer.getUnreportedMergedRanges().getRanges().stream())
+                        .toList())
+                .union(cloner.estimateClonedRanges());
     }
 
     void removeTransfer(SnapshotTransfer transfer) {
         transfers.remove(transfer);
+        cloner.removeTransfer(transfer);
     }
 
     /** Only an empty copy may take over a purged round, so a preparation ends when records may arrive. */

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDB;
@@ -57,19 +58,21 @@ public final class ColdStore implements Closeable {
     private long erasurePosition;
 
     public ColdStore(DataDirectory directory, StorageSettings settings) throws IOException {
-        this(directory.getTablesDirectory(), directory::checkNotReplaced, settings);
+        this(directory.getTablesDirectory(), directory::checkNotReplaced, settings, settings);
     }
 
     /** Opens tables that belong to no data directory. */
     public ColdStore(Path directory, StorageSettings settings) throws IOException {
-        this(directory, () -> {}, settings);
+        this(directory, () -> {}, settings, settings);
     }
 
-    private ColdStore(Path directory, DiskSpace.Action pathCheck, StorageSettings settings) throws IOException {
+    private ColdStore(
+            Path directory, DiskSpace.Action pathCheck, StorageSettings settings, StorageSettings cacheSettings)
+            throws IOException {
         this.directory = directory;
         try (var resources = new ResourceScope()) {
             coldOptions = resources.add(new ColdOptions(settings));
-            cache = resources.add(new RecordCache(settings));
+            cache = resources.add(new RecordCache(cacheSettings));
             tokenFilter = new TokenFilter(ScanKind.ROW_KEYS, settings.getTokenFilterBytes());
             promiseFilter = new TokenFilter(ScanKind.PROMISE_KEYS, settings.getPromiseFilterBytes());
             database = new RocksDatabase(
@@ -88,6 +91,21 @@ public final class ColdStore implements Closeable {
             reader = new ColdReader(database, cache, tokenFilter, versions);
             tuner = new TableTuner(database, coldOptions);
             resources.release();
+        }
+    }
+
+    /**
+     * Opens another node's tables for {@link #replaceWith}. They have no record cache, and take the memory that the node's
+     * own tables do not use while they are empty.
+     */
+    public static ColdStore openClone(Path directory, StorageSettings settings) throws IOException {
+        try (var resources = new ResourceScope()) {
+            ColdStore clone = resources.add(new ColdStore(
+                    directory, () -> {}, settings, new StorageSettings(StorageSettings.MIN_MEMORY_BYTES)));
+            clone.getPacer().setUnlimited(true);
+            clone.loadCheckpoint();
+            resources.release();
+            return clone;
         }
     }
 
@@ -293,8 +311,7 @@ public final class ColdStore implements Closeable {
 
     /** Durably adds {@code files}, none of whose keys this store may hold. */
     public void ingestFiles(TableFiles files, long checkpoint) throws IOException {
-        VersionSummary added = files.getVersions();
-        versions.addVersions(added.getMaxTimestampMicros(), added.hasReportHistory(), added.hasPromise());
+        versions.addVersions(files.getVersions());
         write(List.of(), checkpoint);
         flush();
         tokenFilter.suspend(RangeSet.ALL);
@@ -311,6 +328,51 @@ public final class ColdStore implements Closeable {
         flush();
         durableLoadCount = loadCount;
         tuner.refreshState();
+    }
+
+    /**
+     * Durably replaces this store, which must have no rows, with {@code clone}. The positions in the checkpoint row become
+     * those of the local log. Its summary of the versions stays, or an older write could replace a cloned row unread.
+     *
+     * @param cloneCloser closes {@code clone}
+     */
+    public void replaceWith(ColdStore clone, Closeable cloneCloser, long checkpoint) throws IOException {
+        versions.addVersions(clone.versions);
+        clone.erasurePosition = erasurePosition;
+        clone.requiredLogPosition = requiredLogPosition;
+        clone.loadCount = ++loadCount;
+        clone.write(List.of(), checkpoint);
+        clone.flush();
+        cloneCloser.close();
+        tokenFilter.suspend(RangeSet.ALL);
+        promiseFilter.suspend(RangeSet.ALL);
+        try {
+            database.replaceFiles(clone.directory);
+        } finally {
+            tokenFilter.resume();
+            promiseFilter.resume();
+            cache.invalidateRanges(RangeSet.ALL);
+        }
+        uncompactedRanges.set(clone.getUncompactedRanges());
+        durableLoadCount = loadCount;
+        tuner.refreshState();
+    }
+
+    /** Returns the paths of all files that an opening needs. For any thread. */
+    public List<Path> listLiveFiles() throws IOException {
+        return database.listLiveFiles();
+    }
+
+    /** Creates {@code target} as a copy of this store that shares its table and blob files. */
+    public void linkFiles(Path target) throws IOException {
+        if (hasFailedWrite()) {
+            throw new IOException("the last write to %s failed".formatted(directory));
+        }
+        database.run((rocks, _) -> {
+            try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
+                checkpoint.createCheckpoint(target.toString());
+            }
+        });
     }
 
     /** Makes all writes durable. If it or any of them fails, the writes since the last flush may be lost. */

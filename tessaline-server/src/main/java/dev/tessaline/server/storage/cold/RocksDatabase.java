@@ -126,6 +126,7 @@ public final class RocksDatabase implements Closeable {
         try {
             directoryKey = DataDirectory.readFileKey(handle.getPinnedPath());
             pathCheck.run();
+            new TableReplacement(handle.getPinnedPath()).completeReplacement();
             new RocksManifest(directory).truncateTornTail(pathCheck);
             reopen();
         } catch (IOException e) {
@@ -257,6 +258,28 @@ public final class RocksDatabase implements Closeable {
     }
 
     /**
+     * Atomically replaces this instance with the closed one in {@code newDirectory}. It counts as a {@link #write}, and if it
+     * fails, the reopening may still complete it.
+     */
+    void replaceFiles(Path newDirectory) throws IOException {
+        if (abandoned) {
+            throw new IOException("database %s is closed".formatted(directory));
+        }
+        cancelBackgroundWork();
+        lock.writeLock().lock();
+        boolean succeeded = false;
+        try {
+            closeInstance();
+            new TableReplacement(handle.getPinnedPath()).commitReplacement(newDirectory);
+            reopen();
+            succeeded = true;
+        } finally {
+            writeFailed = !succeeded;
+            lock.writeLock().unlock();
+        }
+    }
+
+    /**
      * Throws {@link CorruptionException} if a file that the next opening needs was deleted, or a table truncated. For any thread.
      *
      * @param usesWriteAheadLog whether writes are durable before they are flushed
@@ -379,6 +402,7 @@ public final class RocksDatabase implements Closeable {
 
     private void openAndCheckFiles(Opener opener) throws IOException {
         closeInstance();
+        new TableReplacement(handle.getPinnedPath()).completeReplacement();
         // RocksDB would create an empty database, and delete the tables.
         if (writeFailed && Files.notExists(handle.getPinnedPath().resolve("CURRENT"))) {
             throw CorruptionException.createForMissingFile(directory.resolve("CURRENT"), MISSING_FILE_MESSAGE);
@@ -422,7 +446,7 @@ public final class RocksDatabase implements Closeable {
         }
     }
 
-    private List<Path> listLiveFiles() throws IOException {
+    List<Path> listLiveFiles() throws IOException {
         return read((rocks, _) -> rocks.getLiveFiles(false)).files.stream()
                 .filter(name -> !name.contains("OPTIONS"))
                 .map(name -> Path.of(directory.toString(), name))

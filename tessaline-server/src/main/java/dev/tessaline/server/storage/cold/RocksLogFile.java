@@ -70,7 +70,7 @@ public final class RocksLogFile {
         }
     }
 
-    void checkValidUpTo(long durableBytes) throws CorruptionException {
+    public void checkValidUpTo(long durableBytes) throws CorruptionException {
         if (validBytes < durableBytes) {
             throw new CorruptionException(
                     path,
@@ -95,8 +95,12 @@ public final class RocksLogFile {
         }
         var checksum = new CRC32C();
         checksum.update(contents.array(), offset + TYPE_OFFSET, getFragmentEnd(offset) - offset - TYPE_OFFSET);
-        return contents.getInt(offset)
-                == Integer.rotateRight((int) checksum.getValue(), CHECKSUM_ROTATION_BITS) + CHECKSUM_MASK_DELTA;
+        return contents.getInt(offset) == maskChecksum(checksum);
+    }
+
+    /** Returns the form in which RocksDB stores {@code checksum}. */
+    public static int maskChecksum(CRC32C checksum) {
+        return Integer.rotateRight((int) checksum.getValue(), CHECKSUM_ROTATION_BITS) + CHECKSUM_MASK_DELTA;
     }
 
     private int getFragmentEnd(int offset) {

@@ -17,6 +17,10 @@ final class VersionSummary {
                 !record.extension().promise().isNone());
     }
 
+    void addVersions(VersionSummary other) {
+        addVersions(other.maxTimestampMicros, other.reportHistory, other.promise);
+    }
+
     void addVersions(long timestampMicros, boolean withReportHistory, boolean withPromise) {
         if (withPromise && !promise) {
             promise = true;

@@ -24,14 +24,25 @@ public final class DirectIo {
     public static @Nullable FileChannel tryOpenChannel(Path path, OpenOption... options) {
         try {
             if (BLOCK_BYTES % Files.getFileStore(path).getBlockSize() == 0) {
-                Set<OpenOption> allOptions = new HashSet<>(List.of(options));
-                allOptions.add(getDirectOption());
-                return FileChannel.open(path, allOptions);
+                return openChannel(path, true, options);
             }
-        } catch (IOException | UnsupportedOperationException | ReflectiveOperationException e) {
+        } catch (IOException | UnsupportedOperationException e) {
             LOGGER.debug("Cannot open {} for direct I/O", path, e);
         }
         return null;
+    }
+
+    /** Opens {@code path}, with direct I/O if {@code direct} holds, which the file system must then support. */
+    public static FileChannel openChannel(Path path, boolean direct, OpenOption... options) throws IOException {
+        Set<OpenOption> allOptions = new HashSet<>(List.of(options));
+        if (direct) {
+            try {
+                allOptions.add(getDirectOption());
+            } catch (ReflectiveOperationException e) {
+                throw new IOException("this JDK has no direct I/O", e);
+            }
+        }
+        return FileChannel.open(path, allOptions);
     }
 
     /** A plain reference to this option draws a compiler warning that cannot be suppressed. */

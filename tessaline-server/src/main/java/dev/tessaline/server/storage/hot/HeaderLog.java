@@ -99,6 +99,11 @@ public final class HeaderLog {
         return isRecord(address) && !RowCodec.isLarge(LogEntry.getValueLength(memory, getEntryOffset(address)));
     }
 
+    /** Returns false for the placeholder of a frame without keys. */
+    public boolean isKeyEntry(long address) {
+        return !LogEntry.isRangeErasure(memory, getEntryOffset(address));
+    }
+
     public boolean replacesSideRows(long address) {
         return LogEntry.replacesSideRows(memory, getEntryOffset(address));
     }

@@ -112,6 +112,16 @@ public final class HotStore implements Closeable {
         return checkpointEnd;
     }
 
+    /** Returns an address of the headers that follows every entry which the index has shown, or has replaced another by. */
+    public long awaitIndexedTail() {
+        memoryLock.lock();
+        try {
+            return headers.getTail();
+        } finally {
+            memoryLock.unlock();
+        }
+    }
+
     /** Announces that a checkpoint will copy the frames that start before {@code end}. For the checkpoint thread. */
     public void beginCheckpoint(long end) {
         if (end > checkpointEnd) {

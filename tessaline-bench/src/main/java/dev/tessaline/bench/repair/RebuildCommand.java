@@ -1,0 +1,136 @@
+package dev.tessaline.bench.repair;
+
+import dev.tessaline.bench.cluster.Commands;
+import dev.tessaline.bench.cluster.LocalCluster;
+import dev.tessaline.bench.cluster.NodeHttp;
+import dev.tessaline.bench.cluster.NodeProcess;
+import dev.tessaline.bench.cluster.Polling;
+import dev.tessaline.bench.load.LoadGenerator;
+import dev.tessaline.bench.load.Pacing;
+import dev.tessaline.bench.load.Workload;
+import dev.tessaline.bench.load.WorkloadOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Measures the rebuild of a wiped node beside a plain copy of its data directory. */
+@Command(name = "rebuild", description = "Wipes a node and measures its rebuild, idle and under the fleet workload.")
+public final class RebuildCommand extends RepairBenchmark implements Callable<Integer> {
+    private static final Duration BASELINE_DURATION = Duration.ofSeconds(10);
+
+    @Mixin
+    final WorkloadOptions workload = new WorkloadOptions(Workload.createFleet(300_000));
+
+    @Option(
+            names = "--rate",
+            split = ",",
+            paramLabel = "RATE",
+            defaultValue = "0,33750",
+            description = "Client requests per second; one rebuild runs at each rate, and 0 is idle.")
+    List<Double> rates = new ArrayList<>();
+
+    @Option(
+            names = "--baseline-launcher",
+            paramLabel = "FILE",
+            description = "The bin/tessaline of another build, which repeats each rebuild as the wiped node.")
+    @Nullable
+    String baselineLauncher;
+
+    RebuildCommand() {
+        super("1g");
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        return runBenchmark(workload.toWorkload(), 0);
+    }
+
+    @Override
+    void runTrials(LocalCluster nodes, LoadGenerator generator) throws IOException, InterruptedException {
+        NodeProcess node = getNodeWithoutClients(nodes);
+        double dataBytes = estimateDataBytes(generator.getWorkload());
+        List<String> launchers =
+                baselineLauncher == null ? List.of(node.getLauncher()) : List.of(baselineLauncher, node.getLauncher());
+        for (double rate : rates) {
+            for (String launcher : launchers) {
+                waitUntilRepaired(nodes);
+                node.kill();
+                if (rate == 0) {
+                    measureCopy(node.getDataDirectory());
+                }
+                node.deleteData();
+                evictPageCache(nodes.getDirectory());
+                node.setLauncher(launcher);
+                if (rate > 0) {
+                    generator.warmUp(new Pacing.OpenLoop(rate), BASELINE_DURATION);
+                    generator.startLoad(new Pacing.OpenLoop(rate));
+                }
+                node.start();
+                Polling.waitUntil(node + " begins its rebuild", TIMEOUT, () -> fetchMetric(node, "transfers") > 0);
+                if (rate > 0) {
+                    generator.endPhase("two copies");
+                }
+                measureRebuild(nodes, node, dataBytes, launcher.equals(baselineLauncher) ? "Baseline" : "Rebuild");
+                if (rate > 0) {
+                    generator.stopLoad("rebuild");
+                }
+            }
+        }
+    }
+
+    /** The sizes are log-normal. */
+    private static double estimateDataBytes(Workload workload) {
+        double medianBytes = (double) workload.keyCount() * workload.valueSizeBytes()
+                + (double) workload.coldKeyCount() * workload.coldValueSizeBytes();
+        return medianBytes * Math.exp(workload.valueSizeSigma() * workload.valueSizeSigma() / 2);
+    }
+
+    private static void measureRebuild(LocalCluster nodes, NodeProcess node, double dataBytes, String name)
+            throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        long startCpuNanos = nodes.getCpuNanos();
+        nodes.waitUntilSettled(TIMEOUT);
+        double seconds = (double) (System.nanoTime() - startNanos) / 1e9;
+        System.out.printf(
+                "%s: %.1f GB in %.1f s, %.0f MB/s; CPU of all nodes %.2f s/GB; %.0f MB of files and %.0f MB of records; "
+                        + "peak memory %d MiB%n",
+                name,
+                dataBytes / 1e9,
+                seconds,
+                dataBytes / 1e6 / seconds,
+                (double) (nodes.getCpuNanos() - startCpuNanos) / dataBytes,
+                fetchMetric(node, "received_file_bytes_total") / 1e6,
+                fetchMetric(node, "received_bytes_total") / 1e6,
+                node.readPeakResidentBytes() >> 20);
+    }
+
+    private static void measureCopy(Path directory) throws IOException, InterruptedException {
+        String copy = directory + "-copy";
+        evictPageCache(directory);
+        long startNanos = System.nanoTime();
+        Commands.run("cp", "--recursive", "--reflink=never", directory.toString(), copy);
+        Commands.run("sync", "--file-system", copy);
+        System.out.printf("Plain copy: %.1f s%n", (double) (System.nanoTime() - startNanos) / 1e9);
+        Commands.run("rm", "--recursive", copy);
+    }
+
+    /** Files that a compaction deletes meanwhile are skipped. */
+    private static void evictPageCache(Path directory) throws IOException, InterruptedException {
+        Commands.run(
+                "sh",
+                "-c",
+                "sync -f \"$0\"; find \"$0\" -type f -exec dd if={} iflag=nocache count=0 status=none ';'; true",
+                directory.toString());
+    }
+
+    private static double fetchMetric(NodeProcess node, String name) throws InterruptedException {
+        return NodeHttp.fetchMetric(node.getAddress(), "streaming_" + name);
+    }
+}

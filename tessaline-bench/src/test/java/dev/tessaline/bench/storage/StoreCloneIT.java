@@ -1,0 +1,132 @@
+package dev.tessaline.bench.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.bench.cluster.ClusterSettings;
+import dev.tessaline.bench.cluster.LocalCluster;
+import dev.tessaline.bench.cluster.NodeHttp;
+import dev.tessaline.bench.cluster.NodeProcess;
+import dev.tessaline.bench.cluster.Polling;
+import dev.tessaline.bench.load.LoadGenerator;
+import dev.tessaline.bench.load.LoadSettings;
+import dev.tessaline.bench.load.Pacing;
+import dev.tessaline.bench.load.Workload;
+import dev.tessaline.bench.resp.RespDriver;
+import dev.tessaline.bench.resp.RespSettings;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Rebuilds a wiped node by a clone under checked load, and kills each end of the transfer. */
+@Tag("slow")
+class StoreCloneIT {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final Pacing PACING = new Pacing.OpenLoop(500);
+
+    /** Small values with deletes, and about 400 MB of cold values, most of which are in blob files. */
+    private static final Workload WORKLOAD =
+            new Workload(30_000, 0.5, 0.1, 0.99, 512, 0.3, 1, 0, 1, 24_000, 16_384, 0, 0, 0);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void aCloneResumesAfterEitherEndIsKilledAndFetchesDamagedFilesAgain() throws Exception {
+        var settings = new ClusterSettings(
+                directory, "128m", List.of(), List.of("--stream-rate=20m"), "-XX:TieredStopAtLevel=1");
+        try (LocalCluster cluster = LocalCluster.start(settings, 3);
+                RespDriver driver = RespDriver.connect(
+                        cluster.getAddresses().subList(0, 2),
+                        RespSettings.DEFAULT.withRouting(RespSettings.Routing.PLAIN));
+                var generator = new LoadGenerator(driver, WORKLOAD, LoadSettings.createDefault(1))) {
+            generator.preloadKeys();
+            NodeProcess receiver = cluster.getNode(2);
+            receiver.kill();
+            receiver.deleteData();
+            long tableBytes = sumFileBytes(listFiles(cluster.getNode(0), "tables"));
+            generator.startLoad(PACING);
+
+            receiver.start();
+            waitForStagedBytes(receiver, tableBytes / 2);
+            receiver.kill();
+            damageLargestFiles(listFiles(receiver, "clone"));
+            receiver.start();
+            waitForStagedBytes(receiver, tableBytes * 3 / 4);
+            assertThat(generator.endPhase("the receiver is killed").failureCount())
+                    .isZero();
+
+            NodeProcess source =
+                    fetchCount(cluster.getNode(0), "sent_file_bytes") > 0 ? cluster.getNode(0) : cluster.getNode(1);
+            source.kill();
+            source.start();
+            cluster.waitUntilSettled(TIMEOUT);
+            generator.stopLoad("the source is killed");
+
+            assertThat(fetchCount(receiver, "clones")).isEqualTo(1);
+            assertThat(fetchCount(receiver, "received_file_bytes"))
+                    .as("the bytes of the second process, including the source's log")
+                    .isLessThan((double) sumFileBytes(listFiles(receiver, "tables")));
+            assertThat(receiver.getLogFile()).content().contains("is invalid, and is fetched again");
+            Polling.waitUntil(
+                    "the staged files are deleted",
+                    TIMEOUT,
+                    () -> Files.notExists(receiver.getDataDirectory().resolve("records/clone")));
+            assertThat(source.getDataDirectory().resolve("records/snapshot")).doesNotExist();
+
+            // The cloned copy is now part of every quorum.
+            source.kill();
+            generator.readBackKeys();
+            assertThat(generator.finishReport().violations()).isEmpty();
+        }
+    }
+
+    private static double fetchCount(NodeProcess node, String name) throws InterruptedException {
+        return NodeHttp.fetchMetric(node.getAddress(), "streaming_%s_total".formatted(name));
+    }
+
+    private static void waitForStagedBytes(NodeProcess receiver, long minBytes) throws Exception {
+        Polling.waitUntil(
+                "%s has staged %d bytes".formatted(receiver, minBytes),
+                TIMEOUT,
+                () -> sumFileBytes(listFiles(receiver, "clone")) >= minBytes);
+    }
+
+    /** Truncates one file, and changes a byte of another. */
+    private static void damageLargestFiles(List<Path> files) throws IOException {
+        List<Path> largestFiles = files.stream()
+                .sorted(Comparator.comparingLong(file -> -file.toFile().length()))
+                .toList();
+        try (FileChannel first = FileChannel.open(largestFiles.get(0), StandardOpenOption.WRITE);
+                FileChannel second =
+                        FileChannel.open(largestFiles.get(1), StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            first.truncate(first.size() - 1);
+            ByteBuffer middle = ByteBuffer.allocate(1);
+            second.read(middle, second.size() / 2);
+            second.write(middle.put(0, (byte) ~middle.get(0)).rewind(), second.size() / 2);
+        }
+    }
+
+    private static long sumFileBytes(List<Path> files) {
+        return files.stream().mapToLong(file -> file.toFile().length()).sum();
+    }
+
+    private static List<Path> listFiles(NodeProcess node, String name) throws IOException {
+        Path parent = node.getDataDirectory().resolve("records").resolve(name);
+        if (Files.notExists(parent)) {
+            return List.of();
+        }
+        try (Stream<Path> files = Files.list(parent)) {
+            return files.toList();
+        }
+    }
+}
