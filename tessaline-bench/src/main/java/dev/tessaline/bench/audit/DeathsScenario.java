@@ -16,6 +16,9 @@ import java.util.SplittableRandom;
 final class DeathsScenario {
     private static final int DEATH_COUNT = 20;
 
+    /** A conditional write that was forwarded to the dying node fails, and so do those that queue behind it meanwhile. */
+    private static final long FORWARDING_TIMEOUT_MICROS = 2_000_000;
+
     static final List<String> START_ARGUMENTS = List.of("--heal-delay-ms=5000", "--heal-daily-limit=" + DEATH_COUNT);
 
     private final AuditedCluster audit;
@@ -37,10 +40,15 @@ final class DeathsScenario {
             List<NodeProcess> candidates = audit.cluster.getNodesExcept(spares);
             NodeProcess victim = candidates.get(random.nextInt(candidates.size()));
             boolean silent = number % 2 == 0;
-            audit.expectServed(
-                    "%s dies (%d of %d)".formatted(victim, number, DEATH_COUNT),
+            long lastExcusedMicros = audit.recording.getTimeMicros() + FORWARDING_TIMEOUT_MICROS;
+            audit.expectCalls(
+                    "served while %s dies (%d of %d)".formatted(victim, number, DEATH_COUNT),
                     audit.cluster.getNodesExcept(List.of(victim)),
-                    () -> runDeath(victim, silent));
+                    () -> runDeath(victim, silent),
+                    call -> call.isSuccessful()
+                            || (call.isConditionalWrite()
+                                    && call.isTimeout()
+                                    && call.startMicros() < lastExcusedMicros));
         }
     }
 
@@ -50,11 +58,9 @@ final class DeathsScenario {
         NodeProcess spare = spares.get(rackIndex);
         long startMicros = audit.recording.getTimeMicros();
         if (silent) {
-            audit.recording.logEvent("freeze " + victim);
-            victim.pause();
-        } else {
-            audit.killNodes(List.of(victim));
+            audit.testbed.getNetwork().disconnectNode(victim);
         }
+        audit.killNodes(List.of(victim));
         Polling.waitUntil(
                 "%s has replaced %s".formatted(spare, victim),
                 TIMEOUT,
