@@ -16,8 +16,8 @@ readonly MIN_DIRECT_MIB=384
 # The client chooses the size of its TLS records. A waiting connection holds a decrypted one, and a buffer for two more.
 readonly TLS_CONNECTION_KIB=64
 readonly DEFAULT_MAX_CLIENTS=10000
-# With less, allocation outruns ZGC under load.
-readonly MIN_ZGC_HEAP_MIB=384
+# With less, allocation outruns a concurrent collector under load.
+readonly MIN_CONCURRENT_HEAP_MIB=384
 # Touching more would delay the start by many seconds.
 readonly MAX_INITIAL_HEAP_MIB=2048
 
@@ -81,6 +81,27 @@ get_default_memory() {
   echo "$((memory_mib < MAX_DEFAULT_MEMORY_MIB ? memory_mib : MAX_DEFAULT_MEMORY_MIB))m"
 }
 
+# Appends the collector of a node that is not small to the array jvm_options.
+add_collector_options() {
+  if [[ ${TESSALINE_JAVA_OPTS:-} == *-XX:+UseZGC* ]]; then
+    # ZGC pauses for under a millisecond, but takes a quarter more CPU time per pipelined request, so it is not the
+    # default. Choose it if p99.9 matters more than throughput. See journal/collector.md.
+    # Periodic collections keep reusing the touched pages, and a proactive one would mark the whole heap every few seconds.
+    jvm_options+=(-XX:-ZUncommit -XX:ZCollectionIntervalMinor=5 -XX:-ZProactive)
+  elif [[ ! ${TESSALINE_JAVA_OPTS:-} =~ -XX:\+Use(Parallel|Serial|Shenandoah)GC ]]; then
+    # Arrays from 1 MiB then have regions of their own, and are never copied.
+    jvm_options+=(-XX:+UseG1GC -XX:G1HeapRegionSize=2m)
+    # A pause copies what is live. Most survivors are pooled objects, which should be copied only once.
+    jvm_options+=(-XX:MaxTenuringThreshold=0 -XX:MaxGCPauseMillis=10)
+    # A smaller young generation would make the pauses more frequent, but no shorter.
+    jvm_options+=(-XX:+UnlockExperimentalVMOptions -XX:G1NewSizePercent=33 -XX:G1MaxNewSizePercent=33)
+    # The JVM would warn at each start where the kernel has no huge pages.
+    if grep -qsE '\[(always|madvise)]' /sys/kernel/mm/transparent_hugepage/enabled; then
+      jvm_options+=(-XX:+UseTransparentHugePages)
+    fi
+  fi
+}
+
 # Appends to the array jvm_options. $@: the arguments of `start`.
 add_node_jvm_options() {
   local memory memory_mib min_heap_mib heap_mib direct_mib
@@ -91,7 +112,7 @@ add_node_jvm_options() {
     jvm_options+=("-Dtessaline.defaultMemory=$memory")
   fi
   memory_mib=$(convert_to_mib "$memory")
-  min_heap_mib=$((memory_mib <= SMALL_NODE_MAX_MIB ? MIN_HEAP_MIB : MIN_ZGC_HEAP_MIB))
+  min_heap_mib=$((memory_mib <= SMALL_NODE_MAX_MIB ? MIN_HEAP_MIB : MIN_CONCURRENT_HEAP_MIB))
   heap_mib=$((memory_mib / 4 > min_heap_mib ? memory_mib / 4 : min_heap_mib))
   direct_mib=$((memory_mib / 8 > MIN_DIRECT_MIB ? memory_mib / 8 : MIN_DIRECT_MIB))
   direct_mib=$((direct_mib + $(get_tls_buffer_mib "$@")))
@@ -118,15 +139,11 @@ add_node_jvm_options() {
     jvm_options+=("-XX:MaxNewSize=$((memory_mib > 160 ? memory_mib / 8 : 20))m")
     export MALLOC_ARENA_MAX=${MALLOC_ARENA_MAX:-2}
   else
-    # ZGC's pauses are under a millisecond, where G1's take up to hundreds on a young heap.
-    # The first use of a page is slow in a virtual machine, and a heap that grows under load stalls the data loops. So it is
-    # touched at the start, and beyond that size periodic collections keep reusing the same pages.
-    jvm_options+=(-XX:+UseZGC -XX:-ZUncommit -XX:ZCollectionIntervalMinor=5 -XX:+AlwaysPreTouch)
-    # A proactive collection marks the whole heap every few seconds, which takes a tenth of a second of CPU time.
-    jvm_options+=(-XX:-ZProactive)
     # The JVM refuses an initial size above a maximum that the operator has chosen.
     [[ ${TESSALINE_JAVA_OPTS:-} =~ -Xmx|MaxHeapSize ]] && heap_mib=$MIN_HEAP_MIB
-    jvm_options+=("-Xms$((heap_mib < MAX_INITIAL_HEAP_MIB ? heap_mib : MAX_INITIAL_HEAP_MIB))m")
+    # The first use of a page is slow in a virtual machine, and a heap that grows under load stalls the data loops.
+    jvm_options+=("-Xms$((heap_mib < MAX_INITIAL_HEAP_MIB ? heap_mib : MAX_INITIAL_HEAP_MIB))m" -XX:+AlwaysPreTouch)
+    add_collector_options
     # Netty's default allocator keeps freeing and zeroing chunks, which took 2% of the CPU time.
     jvm_options+=(-Dio.netty.allocator.type=pooled)
     # Huge pages for storage's malloc avoid most TLB misses.

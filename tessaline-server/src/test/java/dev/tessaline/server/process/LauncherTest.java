@@ -48,6 +48,23 @@ class LauncherTest {
                 .contains(" -XX:MaxDirectMemorySize=%s ".formatted(expectedLimit));
     }
 
+    /** The JVM refuses to start with two collectors. The options with {@code -XX:-UseZGC} are those of release 0.6.0's manual. */
+    @ParameterizedTest
+    @CsvSource({
+        "'', G1",
+        "-Xmx300m, G1",
+        "-XX:+UseZGC, The Z Garbage Collector",
+        "-XX:-UseZGC -XX:+UseParallelGC, Parallel",
+        "-XX:-UseZGC -XX:+UseG1GC, G1"
+    })
+    void operatorMaySelectTheCollector(String javaOptions, String expectedCollector) throws Exception {
+        assertThat(runScript("""
+                TESSALINE_JAVA_OPTS='%s'; jvm_options=(); add_node_jvm_options --memory 1g
+                '%s/bin/java' "${jvm_options[@]}" $TESSALINE_JAVA_OPTS -XX:-AlwaysPreTouch -Xlog:gc --version""".formatted(javaOptions, System.getProperty("java.home"))))
+                .contains("Using " + expectedCollector)
+                .doesNotContainIgnoringCase("warning");
+    }
+
     /** The JVM does not check that a cache fits its jars, and an archive's files keep the time of their build. */
     @ParameterizedTest
     @ValueSource(strings = {"server.jar", "lib/tessaline-core.jar"})
