@@ -3,6 +3,7 @@ package dev.tessaline.server.storage;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.StorageException;
@@ -42,6 +43,9 @@ final class Committer implements AutoCloseable {
     private static final long PACED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private static final int MIN_PACED_KEY_COUNT = 32;
+
+    /** The interval after a smaller group of which no client waits for replies before it sends. See journal/light-load.md. */
+    private static final long BATCHING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private final RecordDatabase records;
     private final RecordWriter recordWriter;
@@ -185,7 +189,18 @@ final class Committer implements AutoCloseable {
         }
         if (keyCount >= MIN_PACED_KEY_COUNT && !queue.hasBacklog()) {
             LockSupport.parkNanos(this, PACED_INTERVAL_NANOS - elapsedNanos);
+        } else if (!queue.hasBacklog() && isFromBatchingLoops(group)) {
+            LockSupport.parkNanos(this, BATCHING_INTERVAL_NANOS - elapsedNanos);
         }
+    }
+
+    private static boolean isFromBatchingLoops(List<CommitQueue.Request> group) {
+        for (CommitQueue.Request request : group) {
+            if (!(request.loop() instanceof EventLoop loop && loop.isBatching())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static int countKeys(List<CommitQueue.Request> group) {

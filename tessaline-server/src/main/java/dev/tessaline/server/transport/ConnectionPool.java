@@ -282,6 +282,10 @@ final class ConnectionPool implements Transport {
 
     /** Dispatches the messages of a received frame and returns their count. */
     int dispatchFrame(ByteBuf frame, BiFunction<ProcessStamp, FeatureLevel, Sender> senderFactory) {
+        if (loop.isBatching()) {
+            // A turn that only answers clients sends no frame, and is paced too.
+            loop.scheduleTurnEnd();
+        }
         int length = frame.readableBytes();
         if (length > receiveBuffer.length && length <= LARGE_BUFFER_BYTES) {
             receiveBuffer = new byte[Math.min(2 * length, LARGE_BUFFER_BYTES)];

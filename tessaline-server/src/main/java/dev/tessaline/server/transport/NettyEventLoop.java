@@ -42,6 +42,11 @@ public final class NettyEventLoop implements EventLoop {
         }
     }
 
+    @Override
+    public boolean isBatching() {
+        return pacer.hasIndependentLoad();
+    }
+
     private void finishTurn() {
         turnEndScheduled = false;
         LockSupport.parkNanos(pacer.finishTurn(System.nanoTime()));

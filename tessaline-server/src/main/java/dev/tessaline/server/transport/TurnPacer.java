@@ -3,17 +3,23 @@ package dev.tessaline.server.transport;
 import java.time.Duration;
 
 /**
- * Keeps a busy event loop from sending a packet for every few requests while its peers are slow to answer. Confined to that loop.
+ * Gives the turns of an event loop a minimum duration, during which input accumulates. Confined to that loop. It does so in two cases:
  *
- * <p>Above a request rate that a client without pipelining cannot cause, each turn lasts a fraction of the round trip, during which
- * input accumulates. That adds little latency, and saves the packets or the CPU time whose lack makes the round trip long.
+ * <ul>
+ *   <li>Many clients send independently of their replies. Each request would otherwise wake several threads, which costs more CPU
+ *       time than the request itself. See journal/light-load.md.
+ *   <li>Peers are slow to answer, above a request rate that a client without pipelining cannot cause. A turn then lasts a fraction
+ *       of the round trip. That adds little latency, and saves the packets or the CPU time whose lack makes the round trip long.
+ * </ul>
  *
- * <p>Clients that wait for each reply are the exception. Their packets outnumber those of the peers and cannot be merged, and each wait
- * lowers their rate.
+ * <p>Clients that send a command upon each reply are never paced, since each wait lowers their rate.
  */
 public final class TurnPacer {
     /** Shorter waits double the median latency on a fast network, and save only CPU time that is idle anyway. */
     private static final long MIN_TURN_NANOS = 400_000;
+
+    /** A read then takes one to two turns, and the median stays below a millisecond. The kernel extends each sleep by up to 50 us. */
+    private static final long INDEPENDENT_TURN_NANOS = 400_000;
 
     private static final long MAX_TURN_NANOS = Duration.ofMillis(2).toNanos();
     private static final int TURNS_PER_ROUND_TRIP = 4;
@@ -23,6 +29,8 @@ public final class TurnPacer {
     private static final int MIN_REQUESTS_PER_ROUND_TRIP = 24;
     private static final int MIN_REQUESTS_PER_UNPIPELINED_INPUT = 4;
 
+    private final IndependentLoadDetector detector;
+    private volatile boolean independentLoad;
     private long sampleStartNanos;
     private long turnStartNanos;
     private long roundTripNanos;
@@ -31,13 +39,25 @@ public final class TurnPacer {
     private long unpipelinedInputCount;
 
     TurnPacer(long nowNanos) {
+        detector = new IndependentLoadDetector(nowNanos);
         sampleStartNanos = nowNanos;
         turnStartNanos = nowNanos;
     }
 
-    /** Records input from a client that had no unanswered command. */
-    public void recordUnpipelinedInput() {
-        unpipelinedInputCount++;
+    /**
+     * Records input from a client.
+     *
+     * @param pipelined whether the client had an unanswered command
+     * @param thinkNanos the time since the last output to it
+     */
+    public void recordInput(boolean pipelined, long thinkNanos) {
+        unpipelinedInputCount += pipelined ? 0 : 1;
+        detector.recordInput(pipelined ? 0 : thinkNanos);
+    }
+
+    /** Any thread may call this method. */
+    boolean hasIndependentLoad() {
+        return independentLoad;
     }
 
     void recordLoad(int sentCount, long newRoundTripNanos) {
@@ -57,7 +77,11 @@ public final class TurnPacer {
             unpipelinedInputCount = 0;
             sampleStartNanos = nowNanos;
         }
-        long remainingNanos = Math.max(0, turnStartNanos + turnNanos - nowNanos);
+        if (detector.checkLoad(nowNanos) != independentLoad) {
+            independentLoad = !independentLoad;
+        }
+        long minTurnNanos = Math.max(turnNanos, independentLoad ? INDEPENDENT_TURN_NANOS : 0);
+        long remainingNanos = Math.max(0, turnStartNanos + minTurnNanos - nowNanos);
         turnStartNanos = nowNanos + remainingNanos;
         return remainingNanos;
     }

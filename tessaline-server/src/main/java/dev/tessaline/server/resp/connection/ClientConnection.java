@@ -94,7 +94,7 @@ public final class ClientConnection {
         this.account = server.getBudget().openAccount(() -> getLoop().execute(this::scheduleProgress));
         this.reader = new RequestReader(this, server.getBudget(), account, dispatcher);
         this.writer = new ReplyWriter(channel, account, loop.encoder(), chunkBytes);
-        this.socket = new ClientSocket(server, this, channel, task, loop.pauses(), reader, writer);
+        this.socket = new ClientSocket(server, this, channel, task, loop, reader, writer);
         this.admission = new CommandAdmission(server, loop, socket, account, task::runSoon);
         if (channel instanceof DirectSocketChannel direct && channel.pipeline().get(SslHandler.class) == null) {
             direct.enableDirectIo(socket, chunkBytes);

@@ -4,6 +4,7 @@ import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.server.resp.limits.TurnScheduler;
 import dev.tessaline.server.resp.protocol.ReplyWriter;
 import dev.tessaline.server.transport.DirectSocketChannel;
+import dev.tessaline.server.transport.TurnPacer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -42,6 +43,7 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter implements 
     private final Channel channel;
     private final TurnScheduler.Registration task;
     private final PauseDetector pauses;
+    private final TurnPacer pacer;
     private final RequestReader reader;
     private final ReplyWriter writer;
     private final ClientProbe probe;
@@ -51,6 +53,7 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter implements 
 
     private long backlogEndNanos;
     private long lastInputNanos;
+    private long lastOutputNanos;
     private long observedOutputBytes;
     /** The earliest send time of the current burst of input; see {@link #estimateSendNanos}. */
     private long burstStartNanos;
@@ -68,14 +71,15 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter implements 
             ClientConnection connection,
             Channel channel,
             TurnScheduler.Registration task,
-            PauseDetector pauses,
+            DataLoop loop,
             RequestReader reader,
             ReplyWriter writer) {
         this.server = server;
         this.connection = connection;
         this.channel = channel;
         this.task = task;
-        this.pauses = pauses;
+        this.pauses = loop.pauses();
+        this.pacer = loop.eventLoop().getPacer();
         this.reader = reader;
         this.writer = writer;
         this.probe = new ClientProbe(connection, channel, server.getClock(), pauses, server.getRequestTimeout());
@@ -83,6 +87,7 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter implements 
         this.backlogStartNanos = backlogEndNanos;
         // The wait in the accept queue counts as a silence, since the first input may be that old.
         this.lastInputNanos = backlogEndNanos - probe.measureAcceptDelayNanos();
+        this.lastOutputNanos = backlogEndNanos;
         this.burstStartNanos = backlogEndNanos;
         this.burstEndNanos = backlogEndNanos;
     }
@@ -115,6 +120,7 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter implements 
         if (writer.getWrittenBytes() != observedOutputBytes) {
             observedOutputBytes = writer.getWrittenBytes();
             awaitingFirstReply = false;
+            lastOutputNanos = nowNanos;
             probe.recordOutput(nowNanos);
         }
         updateAutoRead();
@@ -228,10 +234,8 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter implements 
         }
         receivedInput = true;
         probe.recordInput();
-        if (connection.getUnansweredCount() == 0) {
-            connection.getAdmission().getLoop().eventLoop().getPacer().recordUnpipelinedInput();
-        }
         long arrivalNanos = server.getClock().getTimeNanos();
+        pacer.recordInput(connection.getUnansweredCount() > 0, arrivalNanos - lastOutputNanos);
         pauses.recordRun(arrivalNanos);
         reader.addInput(input, arrivalNanos, estimateSendNanos(arrivalNanos));
         lastInputNanos = arrivalNanos;
