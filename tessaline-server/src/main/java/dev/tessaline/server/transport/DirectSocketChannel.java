@@ -11,6 +11,7 @@ import io.netty.channel.nio.NioIoEvent;
 import io.netty.channel.nio.NioIoOps;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -72,8 +73,9 @@ public final class DirectSocketChannel extends NioSocketChannel {
 
     private @Nullable InputHandler inputHandler;
     private int maxReadBytes;
+    private boolean directInputSuspended;
 
-    /** Valid from {@link #enableDirectIo} until the close. */
+    /** Valid from {@link #tryEnableDirectIo} until the close. */
     private int descriptor = NativeSocket.NO_DESCRIPTOR;
 
     private boolean mayHaveQueuedOutput = true;
@@ -84,11 +86,14 @@ public final class DirectSocketChannel extends NioSocketChannel {
         super(parent, socket);
     }
 
-    /** Call it only if no handler of the pipeline transforms the bytes, as that of TLS does. */
-    public void enableDirectIo(InputHandler handler, int newMaxReadBytes) {
-        descriptor = NativeSocket.getDescriptor(javaChannel());
+    /** Call it once the pipeline is complete. Returns false with TLS, which needs the pipeline. No other handler may transform the bytes. */
+    public boolean tryEnableDirectIo(InputHandler handler, int newMaxReadBytes) {
+        if (pipeline().get(SslHandler.class) == null) {
+            descriptor = NativeSocket.getDescriptor(javaChannel());
+        }
         inputHandler = handler;
         maxReadBytes = Math.min(newMaxReadBytes, INPUT_BUFFER_BYTES);
+        return descriptor != NativeSocket.NO_DESCRIPTOR;
     }
 
     /** Returns how many of the first {@code length} bytes the kernel has accepted. The caller writes the rest to the pipeline, and must flush all that it writes there before the next call. */
@@ -100,6 +105,11 @@ public final class DirectSocketChannel extends NioSocketChannel {
         return descriptor == NativeSocket.NO_DESCRIPTOR || mayHaveQueuedOutput
                 ? 0
                 : NativeSocket.sendBytes(descriptor, bytes, length);
+    }
+
+    /** While {@code suspended}, all input passes through the pipeline. */
+    void setDirectInputSuspended(boolean suspended) {
+        directInputSuspended = suspended;
     }
 
     /** Has the result of {@link #isActive}, without reading NIO's objects. */
@@ -131,10 +141,14 @@ public final class DirectSocketChannel extends NioSocketChannel {
         };
     }
 
+    private boolean readsDirectly() {
+        return descriptor != NativeSocket.NO_DESCRIPTOR && !directInputSuspended;
+    }
+
     /** Returns false if the pipeline has to read. */
     private boolean tryReadDirectly() {
         InputHandler handler = inputHandler;
-        if (handler == null || descriptor == NativeSocket.NO_DESCRIPTOR) {
+        if (handler == null || !readsDirectly()) {
             return false;
         }
         InputBuffer buffer = INPUT_BUFFERS.get();
@@ -145,7 +159,7 @@ public final class DirectSocketChannel extends NioSocketChannel {
                     return length == NativeSocket.WOULD_BLOCK;
                 }
                 handler.handleSharedInput(buffer.bytes.setIndex(0, length));
-                if (length < maxReadBytes || descriptor == NativeSocket.NO_DESCRIPTOR || !config().isAutoRead()) {
+                if (length < maxReadBytes || !readsDirectly() || !config().isAutoRead()) {
                     break;
                 }
             }

@@ -21,6 +21,19 @@ final class FrameDecoder extends LengthFieldBasedFrameDecoder {
         this.dropListener = dropListener;
     }
 
+    /** Returns the size of the frame that {@code input} starts with, or 0 unless it is complete and not large. */
+    static int measureSmallFrame(ByteBuf input) {
+        if (input.readableBytes() < Integer.BYTES) {
+            return 0;
+        }
+        long sizeBytes = Integer.BYTES + input.getUnsignedInt(input.readerIndex());
+        return sizeBytes <= input.readableBytes() && sizeBytes < LargeFrameBudget.MIN_FRAME_BYTES ? (int) sizeBytes : 0;
+    }
+
+    boolean hasPartialFrame() {
+        return isWithinLargeFrame() || actualReadableBytes() > 0;
+    }
+
     boolean isAssemblingLargeFrame() {
         return largeFrame != null;
     }

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <p>After a partition, TCP's retransmission backoff can keep a connection silent for minutes. So a receiver
  * acknowledges frames that it has not otherwise answered, and a sender closes a connection that stays silent.
  */
-final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
+final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> implements DirectSocketChannel.InputHandler {
     /** Limits count checks, not time, so that a pause of this process does not expire its connections. */
     static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
@@ -59,6 +59,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private @Nullable WireWriter openFrame;
     private FeatureLevel openFrameLevel = FeatureLevel.LATEST;
     private @Nullable Channel channel;
+    private @Nullable DirectSocketChannel directChannel;
     private @Nullable Target target;
     private @Nullable Long peerProcessId;
     private boolean established;
@@ -140,6 +141,11 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         attachedChannel.pipeline().addLast(decoder, this);
         peerMaxVersion = attachedChannel.attr(Handshake.PEER_MAX_VERSION).get();
         established = true;
+        if (lane == Lane.DATA && attachedChannel instanceof DirectSocketChannel direct && direct.tryEnableDirectIo(this, MAX_READ_BYTES)) {
+            // The handshake may have read the start of a frame.
+            direct.setDirectInputSuspended(true);
+            directChannel = direct;
+        }
         flush();
     }
 
@@ -183,13 +189,35 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void finishFrame(WireWriter frame) {
         FrameCodec.finishFrame(frame);
-        if (tryReserveFrame(frame.size())) {
-            queueFrame(ByteBufAllocator.DEFAULT.ioBuffer(frame.size()).writeBytes(frame.getBuffer(), 0, frame.size()));
-        } else {
+        int sentBytes = trySendDirectly(frame);
+        int unsentBytes = frame.size() - sentBytes;
+        if (!tryReserveFrame(unsentBytes)) {
             network.monitor().recordDrop();
+        } else if (unsentBytes > 0) {
+            queueFrame(ByteBufAllocator.DEFAULT.ioBuffer(unsentBytes).writeBytes(frame.getBuffer(), sentBytes, unsentBytes));
         }
         pool.releaseFrame(frame);
         openFrame = null;
+    }
+
+    /** Returns how many bytes were sent. A large frame is never begun, since its rest could be dropped. */
+    private int trySendDirectly(WireWriter frame) {
+        if (directChannel == null
+                || !unsentFrames.isEmpty()
+                || LargeFrameBudget.isLargeFrame(frame.size())
+                || isPeerOutdated()) {
+            return 0;
+        }
+        int sentBytes = directChannel.trySendBytes(frame.getBuffer(), frame.size());
+        if (sentBytes > 0) {
+            network.monitor().recordSent(lane, sentBytes);
+        }
+        return sentBytes;
+    }
+
+    /** Returns whether the level has risen since the handshake, so that the peer could misread the frames. */
+    private boolean isPeerOutdated() {
+        return peerMaxVersion < network.localProcess().getFeatureLevel().getNumber();
     }
 
     private boolean tryReserveFrame(int sizeBytes) {
@@ -227,9 +255,11 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         if (!established || channel == null) {
             return;
         }
-        if (peerMaxVersion < network.localProcess().getFeatureLevel().getNumber()) {
-            // The level has risen since the handshake, so the peer could misread the frames.
+        if (isPeerOutdated()) {
             close();
+            return;
+        }
+        if (unsentFrames.isEmpty() && directChannel != null) {
             return;
         }
         for (ByteBuf frame = unsentFrames.poll(); frame != null; frame = unsentFrames.poll()) {
@@ -298,8 +328,27 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         onClosed.accept(this);
     }
 
+    /** Input that ends within a frame goes to the decoder, and so does all input until that frame is complete. */
+    @Override
+    public void handleSharedInput(ByteBuf input) {
+        for (int sizeBytes = FrameDecoder.measureSmallFrame(input);
+                sizeBytes > 0 && !closed;
+                sizeBytes = FrameDecoder.measureSmallFrame(input)) {
+            handleFrame(input.readSlice(sizeBytes));
+        }
+        if (input.isReadable() && !closed) {
+            Objects.requireNonNull(channel).pipeline().fireChannelRead(input.copy()).fireChannelReadComplete();
+        } else {
+            finishRead();
+        }
+    }
+
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+        handleFrame(frame);
+    }
+
+    private void handleFrame(ByteBuf frame) {
         if (pool.dispatchFrame(frame, senderFactory) > 0) {
             idleChecks = 0;
             acknowledgementDue = openFrame == null;
@@ -316,6 +365,13 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
+        if (directChannel != null) {
+            directChannel.setDirectInputSuspended(decoder.hasPartialFrame());
+        }
+        finishRead();
+    }
+
+    private void finishRead() {
         // A peer that stalls within a large frame must not keep its share of the receive budget.
         awaitingAnswer = decoder.isAssemblingLargeFrame();
         unansweredChecks = 0;

@@ -41,7 +41,7 @@ class DirectSocketChannelTest {
                 .childHandler(Sockets.createInitializer(child -> {
                     var direct = (DirectSocketChannel) child;
                     direct.pipeline().addLast(new EventRecorder());
-                    direct.enableDirectIo(input -> events.add("direct " + input.toString(US_ASCII)), 4);
+                    var _ = direct.tryEnableDirectIo(input -> events.add("direct " + input.toString(US_ASCII)), 4);
                     accepted.complete(direct);
                 }))
                 .bind(InetAddress.getLoopbackAddress(), 0)

@@ -12,7 +12,6 @@ import dev.tessaline.server.resp.slots.MapSubscription;
 import dev.tessaline.server.resp.slots.Redirector;
 import dev.tessaline.server.transport.DirectSocketChannel;
 import io.netty.channel.Channel;
-import io.netty.handler.ssl.SslHandler;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -96,8 +95,8 @@ public final class ClientConnection {
         this.writer = new ReplyWriter(channel, account, loop.encoder(), chunkBytes);
         this.socket = new ClientSocket(server, this, channel, task, loop, reader, writer);
         this.admission = new CommandAdmission(server, loop, socket, account, task::runSoon);
-        if (channel instanceof DirectSocketChannel direct && channel.pipeline().get(SslHandler.class) == null) {
-            direct.enableDirectIo(socket, chunkBytes);
+        if (channel instanceof DirectSocketChannel direct) {
+            var _ = direct.tryEnableDirectIo(socket, chunkBytes);
         }
     }
 
