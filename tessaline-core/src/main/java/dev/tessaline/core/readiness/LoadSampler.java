@@ -21,6 +21,9 @@ import java.util.function.Supplier;
 public final class LoadSampler {
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(20);
 
+    /** What {@linkplain EventLoop#isBatching batching} adds to the delay. It saves CPU time, so it is no reason to shed load. */
+    private static final long BATCHING_DELAY_MICROS = 2000;
+
     private final Clock clock;
     private final RequestHealth health;
     private final List<LoopProbe> probes;
@@ -59,6 +62,9 @@ public final class LoadSampler {
         long requestMicros = Math.max(
                 getMeanMicros(rounds.count() > 0 ? rounds : queries), failureCount == 0 ? getMeanMicros(commands) : 0);
         long delayMicros = getMeanMicros(loopWaits) + requestMicros + getMeanMicros(stores);
+        if (probes.stream().anyMatch(probe -> probe.loop.isBatching())) {
+            delayMicros = Math.max(0, delayMicros - BATCHING_DELAY_MICROS);
+        }
         return new LoadSample(share, eventCount, delayMicros, rounds.count() > 0, failureCount > 0);
     }
 

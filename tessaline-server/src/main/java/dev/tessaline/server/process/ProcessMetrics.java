@@ -45,7 +45,7 @@ final class ProcessMetrics {
                 "process_cpu_seconds", "CPU time of the process.", () -> system.getProcessCpuTime() / 1e9);
         metrics.registerCounterSource(
                 "gc_seconds",
-                "Elapsed time of garbage collections, most of which runs beside requests.",
+                "Elapsed time of garbage collections. With the default collector, requests wait meanwhile.",
                 () -> ManagementFactory.getGarbageCollectorMXBeans().stream()
                                 .mapToLong(GarbageCollectorMXBean::getCollectionTime)
                                 .sum()

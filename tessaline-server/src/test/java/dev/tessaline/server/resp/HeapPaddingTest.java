@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Runs in the ZGC heap of {@code --memory 1536m}, where an array of 1 MiB takes a page of 2 MiB. */
+/** Runs in the G1 and ZGC heaps of {@code --memory 1536m}, where an array of 1 MiB takes a page of 2 MiB. */
 @Tag("slow")
 class HeapPaddingTest {
     private static final int VALUE_BYTES = 1 << 20;
@@ -59,7 +59,10 @@ class HeapPaddingTest {
     }
 
     private static void runCheck(String name, Path directory) throws Exception {
-        ChildJvm.runMain(HeapPaddingTest.class, "384m", Map.of("JAVA_TOOL_OPTIONS", "-XX:+UseZGC"), directory, name);
+        for (String collector : List.of("-XX:+UseG1GC -XX:G1HeapRegionSize=2m", "-XX:+UseZGC")) {
+            ChildJvm.runMain(
+                    HeapPaddingTest.class, "384m", Map.of("JAVA_TOOL_OPTIONS", collector), directory, name);
+        }
     }
 
     public static void main(String[] arguments) throws Exception {
