@@ -52,6 +52,28 @@ class ThreadPlacementIT {
     }
 
     @Test
+    void pinsOnlyTheLoopsOnTwoCpus() throws Exception {
+        assumeTrue(CpuAffinity.readAllowedCpus().size() >= 2, "needs two CPUs");
+        List<Integer> cpus = CpuAffinity.readAllowedCpus().subList(0, 2);
+        var settings = new ClusterSettings(directory, "1g", List.of(cpus.get(0) + "," + cpus.get(1)), List.of(), "");
+        try (var cluster = new LocalCluster(settings, new LoopbackHosts(0))) {
+            NodeProcess node = cluster.addNode("r1");
+            cluster.startStoppedNodes();
+            node.waitUntilListening(LocalCluster.START_TIMEOUT);
+            waitUntilBackgroundIsLowered(node);
+
+            assertThat(readThreads(node))
+                    .filteredOn(thread -> thread.name.startsWith("data-"))
+                    .map(ThreadState::cpus)
+                    .containsExactlyInAnyOrder(List.of(cpus.get(0)), List.of(cpus.get(1)));
+            assertThat(readThreads(node))
+                    .filteredOn(thread -> thread.name.equals("storage-commit"))
+                    .singleElement()
+                    .matches(thread -> thread.cpus.equals(cpus));
+        }
+    }
+
+    @Test
     void lowersBackgroundPrioritiesOnOneCpu() throws Exception {
         String cpuList = CpuAffinity.readAllowedCpus().getFirst().toString();
         var settings = new ClusterSettings(directory, "1g", List.of(cpuList), List.of(), "");

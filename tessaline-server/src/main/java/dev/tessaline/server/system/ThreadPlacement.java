@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /**
  * Gives each data loop and the commit thread a CPU of its own, if the process has exactly that many, and lowers the priority of
- * background threads. On one or two CPUs it only lowers those priorities.
+ * background threads. On two CPUs it pins only the two loops, and on one it only lowers those priorities.
  *
  * <p>Without pinning, the kernel often queues two busy threads on one CPU for tens of milliseconds. With more CPUs it finds an idle one,
  * and other nodes may share the machine, which would all choose the same CPUs. See journal/thread-placement.md.
@@ -41,7 +41,7 @@ public final class ThreadPlacement implements Closeable {
 
     private static final int COLD_SCAN_COUNT = 30;
 
-    /** Several small nodes on two CPUs would have all their data loops on one. */
+    /** With fewer, the commit thread gets no CPU of its own: several nodes on two CPUs would have all their data loops on one. */
     private static final int MIN_CPU_COUNT = 3;
 
     private static final long SCAN_INTERVAL_MILLIS = 1000;
@@ -50,7 +50,8 @@ public final class ThreadPlacement implements Closeable {
     private final ScheduledExecutorService scanner = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("placement").daemon().factory());
 
-    private final List<NativeThread> busyThreads;
+    private final List<NativeThread> pinnedThreads;
+    private final boolean pinsCommitThread;
     private long scanCount;
 
     /**
@@ -60,16 +61,18 @@ public final class ThreadPlacement implements Closeable {
      */
     public ThreadPlacement(boolean smallNode) {
         List<NativeThread> threads = NativeThread.listThreads();
+        int[] cpus = mainThread.getCpus().stream().toArray();
+        pinsCommitThread = cpus.length >= MIN_CPU_COUNT;
         // The commit thread gets the first CPU, which usually handles the most interrupts.
-        busyThreads = Stream.of(COMMIT_THREAD_NAME, DATA_LOOP_PREFIX)
+        List<NativeThread> busyThreads = (pinsCommitThread ? Stream.of(COMMIT_THREAD_NAME, DATA_LOOP_PREFIX) : Stream.of(DATA_LOOP_PREFIX))
                 .flatMap(prefix ->
                         threads.stream().filter(thread -> thread.readName().startsWith(prefix)))
                 .toList();
-        int[] cpus = mainThread.getCpus().stream().toArray();
         // The JVM counts fewer processors under a CPU quota.
-        boolean pinned = cpus.length >= MIN_CPU_COUNT
+        boolean pinned = (pinsCommitThread || !smallNode)
                 && cpus.length == busyThreads.size()
                 && cpus.length == Runtime.getRuntime().availableProcessors();
+        pinnedThreads = pinned ? busyThreads : List.of();
         if (pinned) {
             for (int index = 0; index < cpus.length; index++) {
                 var cpu = new BitSet();
@@ -88,11 +91,11 @@ public final class ThreadPlacement implements Closeable {
         boolean warm = ++scanCount > COLD_SCAN_COUNT;
         BitSet allCpus = mainThread.getCpus();
         for (NativeThread thread : NativeThread.listThreads()) {
-            if (!busyThreads.contains(thread) && !thread.equals(mainThread)) {
+            if (!pinnedThreads.contains(thread) && !thread.equals(mainThread)) {
                 String name = thread.readName();
                 thread.setCpus(
-                        name.startsWith(SYNC_THREAD_PREFIX)
-                                ? busyThreads.getFirst().getCpus()
+                        pinsCommitThread && name.startsWith(SYNC_THREAD_PREFIX)
+                                ? pinnedThreads.getFirst().getCpus()
                                 : allCpus);
                 if (BACKGROUND_PREFIXES.stream().anyMatch(name::startsWith)
                         || (warm && COMPILER_PREFIXES.stream().anyMatch(name::startsWith))) {
