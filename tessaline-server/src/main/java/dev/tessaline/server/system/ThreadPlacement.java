@@ -64,7 +64,9 @@ public final class ThreadPlacement implements Closeable {
         int[] cpus = mainThread.getCpus().stream().toArray();
         pinsCommitThread = cpus.length >= MIN_CPU_COUNT;
         // The commit thread gets the first CPU, which usually handles the most interrupts.
-        List<NativeThread> busyThreads = (pinsCommitThread ? Stream.of(COMMIT_THREAD_NAME, DATA_LOOP_PREFIX) : Stream.of(DATA_LOOP_PREFIX))
+        List<NativeThread> busyThreads = (pinsCommitThread
+                        ? Stream.of(COMMIT_THREAD_NAME, DATA_LOOP_PREFIX)
+                        : Stream.of(DATA_LOOP_PREFIX))
                 .flatMap(prefix ->
                         threads.stream().filter(thread -> thread.readName().startsWith(prefix)))
                 .toList();

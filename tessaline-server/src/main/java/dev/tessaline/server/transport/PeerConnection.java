@@ -141,7 +141,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
         attachedChannel.pipeline().addLast(decoder, this);
         peerMaxVersion = attachedChannel.attr(Handshake.PEER_MAX_VERSION).get();
         established = true;
-        if (lane == Lane.DATA && attachedChannel instanceof DirectSocketChannel direct && direct.tryEnableDirectIo(this, MAX_READ_BYTES)) {
+        if (lane == Lane.DATA
+                && attachedChannel instanceof DirectSocketChannel direct
+                && direct.tryEnableDirectIo(this, MAX_READ_BYTES)) {
             // The handshake may have read the start of a frame.
             direct.setDirectInputSuspended(true);
             directChannel = direct;
@@ -194,7 +196,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
         if (!tryReserveFrame(unsentBytes)) {
             network.monitor().recordDrop();
         } else if (unsentBytes > 0) {
-            queueFrame(ByteBufAllocator.DEFAULT.ioBuffer(unsentBytes).writeBytes(frame.getBuffer(), sentBytes, unsentBytes));
+            queueFrame(ByteBufAllocator.DEFAULT
+                    .ioBuffer(unsentBytes)
+                    .writeBytes(frame.getBuffer(), sentBytes, unsentBytes));
         }
         pool.releaseFrame(frame);
         openFrame = null;
@@ -337,7 +341,10 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
             handleFrame(input.readSlice(sizeBytes));
         }
         if (input.isReadable() && !closed) {
-            Objects.requireNonNull(channel).pipeline().fireChannelRead(input.copy()).fireChannelReadComplete();
+            Objects.requireNonNull(channel)
+                    .pipeline()
+                    .fireChannelRead(input.copy())
+                    .fireChannelReadComplete();
         } else {
             finishRead();
         }

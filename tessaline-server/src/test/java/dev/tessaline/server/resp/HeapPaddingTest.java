@@ -60,8 +60,7 @@ class HeapPaddingTest {
 
     private static void runCheck(String name, Path directory) throws Exception {
         for (String collector : List.of("-XX:+UseG1GC -XX:G1HeapRegionSize=2m", "-XX:+UseZGC")) {
-            ChildJvm.runMain(
-                    HeapPaddingTest.class, "384m", Map.of("JAVA_TOOL_OPTIONS", collector), directory, name);
+            ChildJvm.runMain(HeapPaddingTest.class, "384m", Map.of("JAVA_TOOL_OPTIONS", collector), directory, name);
         }
     }
 

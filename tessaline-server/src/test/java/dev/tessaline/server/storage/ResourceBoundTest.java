@@ -185,9 +185,9 @@ class ResourceBoundTest {
         "384m, 1048576, -XX:+UseG1GC -XX:G1HeapRegionSize=2m",
         "384m, 700000, -XX:+UseG1GC -XX:G1HeapRegionSize=2m"
     })
-    void fullCommitQueueTakesNoMoreHeapThanItsLimit(String heapSize, String valueBytes, String collector) throws Exception {
-        ChildJvm.runMain(
-                QueueHeapCheck.class, heapSize, Map.of("JAVA_TOOL_OPTIONS", collector), directory, valueBytes);
+    void fullCommitQueueTakesNoMoreHeapThanItsLimit(String heapSize, String valueBytes, String collector)
+            throws Exception {
+        ChildJvm.runMain(QueueHeapCheck.class, heapSize, Map.of("JAVA_TOOL_OPTIONS", collector), directory, valueBytes);
     }
 
     static final class QueueHeapCheck {

@@ -61,7 +61,9 @@ class TurnPacerTest {
         long sentDependentCount = 0;
         long sleepNanos = 0;
         while (nowNanos - startNanos < secondNanos) {
-            for (; sentIndependentCount * secondNanos < independentCount * (nowNanos - startNanos); sentIndependentCount++) {
+            for (;
+                    sentIndependentCount * secondNanos < independentCount * (nowNanos - startNanos);
+                    sentIndependentCount++) {
                 pacer.recordInput(false, 30_000_000);
             }
             for (; sentDependentCount * secondNanos < dependentCount * (nowNanos - startNanos); sentDependentCount++) {
