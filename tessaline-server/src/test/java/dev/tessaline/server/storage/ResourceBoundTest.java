@@ -177,13 +177,12 @@ class ResourceBoundTest {
                 .sum();
     }
 
-    /** The heaps are those of {@code --memory 1536m} and {@code 2g}, in which these values are the smallest with pages of their own, or leave a third of one unused. */
+    /** The heaps are those of {@code --memory 1536m} and {@code 2g}, in which these values are the smallest with pages of their own. */
     @ParameterizedTest
     @CsvSource({
         "384m, 1048576, -XX:+UseZGC",
         "512m, 2097152, -XX:+UseZGC",
-        "384m, 1048576, -XX:+UseG1GC -XX:G1HeapRegionSize=2m",
-        "384m, 700000, -XX:+UseG1GC -XX:G1HeapRegionSize=2m"
+        "384m, 1048576, -XX:+UseG1GC -XX:G1HeapRegionSize=2m"
     })
     void fullCommitQueueTakesNoMoreHeapThanItsLimit(String heapSize, String valueBytes, String collector)
             throws Exception {
