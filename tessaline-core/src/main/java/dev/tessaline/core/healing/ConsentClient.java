@@ -8,6 +8,7 @@ import dev.tessaline.core.ring.TokenMap;
 import dev.tessaline.core.ring.TokenRange;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -55,7 +56,8 @@ final class ConsentClient {
                                     ranges,
                                     replies)
                                     .stream())
-                    .findFirst();
+                    .findFirst()
+                    .or(() -> findFullReceiver(subject.rack(), members, replies));
             if (context.getTimeNanos() - startNanos > 2 * POLL_TIMEOUT.toNanos()) {
                 onRefusal.accept("the replies are outdated");
             } else {
@@ -76,6 +78,27 @@ final class ConsentClient {
         return ids.stream()
                 .flatMap(id -> Stream.ofNullable(context.membership().getMember(id)))
                 .toList();
+    }
+
+    private static Optional<String> findFullReceiver(
+            int rack, List<Member> members, Map<NodeId, ConsentServer.Reply> replies) {
+        Map<Member, Long> ringBytesByMember = new LinkedHashMap<>();
+        for (Member member : members) {
+            ConsentServer.Reply reply = replies.get(member.id());
+            if (reply != null && !reply.ranges().isEmpty()) {
+                ringBytesByMember.put(member, reply.ringBytes());
+            }
+        }
+        double ringBytes = ringBytesByMember.entrySet().stream()
+                .filter(entry -> entry.getKey().rack() != rack)
+                .mapToLong(Map.Entry::getValue)
+                .average()
+                .orElse(0);
+        return ringBytesByMember.entrySet().stream()
+                .filter(entry -> entry.getKey().rack() == rack && entry.getValue() <= ringBytes)
+                .map(entry -> "the disk of %s would be over %d%% full"
+                        .formatted(entry.getKey().name(), ConsentServer.MAX_DISK_USAGE_PERCENT))
+                .findFirst();
     }
 
     private static Optional<String> findRefusal(

@@ -30,7 +30,7 @@ final class ConsentServer {
     /** Covers the time until gossip shows the exclusion, which then prevents consent for other racks. */
     private static final Duration CONSENT_LIFETIME = Duration.ofSeconds(30);
 
-    private static final double MAX_DISK_USAGE = 0.8;
+    static final int MAX_DISK_USAGE_PERCENT = 80;
 
     private final HealingContext context;
     private final HealingPolicy policy;
@@ -51,20 +51,27 @@ final class ConsentServer {
         }
     }
 
-    /** The ranges for which a member consents. If it refuses, they are empty and {@code refusal} is a clause that says why. */
-    record Reply(RangeSet ranges, String refusal) implements Encodable {
+    /**
+     * A member's decision.
+     *
+     * @param ranges the ranges for which it consents
+     * @param refusal a clause that says why it consents for none, or else empty
+     * @param ringBytes a size of one copy of all keys: a witness's estimate, or the largest for which a receiver has room
+     */
+    record Reply(RangeSet ranges, String refusal, long ringBytes) implements Encodable {
         static Reply refuse(String refusal) {
-            return new Reply(RangeSet.EMPTY, refusal);
+            return new Reply(RangeSet.EMPTY, refusal, 0);
         }
 
         static Reply decode(WireReader reader) {
-            return new Reply(RangeSet.decode(reader), reader.readString());
+            return new Reply(RangeSet.decode(reader), reader.readString(), reader.readLong());
         }
 
         @Override
         public void encode(WireWriter writer) {
             ranges.encode(writer);
             writer.writeString(refusal);
+            writer.writeLong(ringBytes);
         }
     }
 
@@ -113,7 +120,9 @@ final class ConsentServer {
             return Reply.refuse("another replica of the node's ranges is being rebuilt");
         }
         consentsBySubject.put(subject.id(), new Consent(subject.rack(), ranges, context.getTimeNanos()));
-        return new Reply(ranges, "");
+        long storedBytes = health.createReport().getMeasureOrZero(Measure.STORED_BYTES);
+        return new Reply(ranges, "", (long)
+                (storedBytes / publishedRanges.getVotingRanges().getRingFraction()));
     }
 
     private RangeSet findSharedRanges(Member subject) {
@@ -140,25 +149,20 @@ final class ConsentServer {
         return descriptor.isFenced(rack) || (owner != null && owner.state().isStandby());
     }
 
-    /** Estimates the size of the new ranges from that of the present ones. */
     private Reply answerAsReceiver(Member subject) {
         RangeSet targetRanges = policy.createSpreadMap(subject)
                 .getTargetRanges(context.localProcess().getNodeId());
-        RangeSet heldRanges = publishedRanges.getVotingRanges();
         HealthReport report = health.createReport();
         long sizeBytes = report.getMeasureOrZero(Measure.DISK_SIZE_BYTES);
         if (sizeBytes == 0) {
             return Reply.refuse("the size of its disk is unknown");
         }
-        double incomingBytes = heldRanges.isEmpty()
-                ? 0
-                : report.getMeasureOrZero(Measure.STORED_BYTES)
-                        * targetRanges.subtract(heldRanges).getRingFraction()
-                        / heldRanges.getRingFraction();
-        double usage = (sizeBytes - report.getMeasureOrZero(Measure.DISK_FREE_BYTES) + incomingBytes) / sizeBytes;
-        return usage < MAX_DISK_USAGE
-                ? new Reply(targetRanges.intersect(policy.findRanges(subject)), "")
-                : Reply.refuse("its disk would be %d%% full, and the limit is %d%%"
-                        .formatted(Math.round(100 * usage), Math.round(100 * MAX_DISK_USAGE)));
+        double usableBytes =
+                report.getMeasureOrZero(Measure.DISK_FREE_BYTES) - sizeBytes * (1 - MAX_DISK_USAGE_PERCENT / 100.0);
+        RangeSet incomingRanges = targetRanges.subtract(publishedRanges.getVotingRanges());
+        return new Reply(
+                targetRanges.intersect(policy.findRanges(subject)),
+                "",
+                incomingRanges.isEmpty() ? Long.MAX_VALUE : (long) (usableBytes / incomingRanges.getRingFraction()));
     }
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Excludes members of the local rack. A standby member first joins with the subject's tokens, which changes no target,
- * and excludes the subject once gossip has spread that. A NORMAL member only excludes it, so that its ranges spread. Each
+ * and excludes the subject once gossip has spread that. Any other member only excludes it, so that its ranges spread. Each
  * step needs fresh consent. Gossip holds all the state, so a restart needs no handling. Confined to the control loop.
  */
 final class HealingInitiator {
@@ -121,7 +121,7 @@ final class HealingInitiator {
         } else if (isInEmptyRack(local)) {
             joinEmptyRack(local);
         } else if (!dueSubjects.isEmpty()) {
-            beginExclusion(dueSubjects.getFirst(), local.state() == NodeState.NORMAL);
+            beginExclusion(dueSubjects.getFirst(), policy.isSpreading(local, dueSubjects.getFirst()));
         } else {
             active = false;
             requestCheck();

@@ -138,7 +138,7 @@ final class HealingPolicy {
     /** Returns the state of {@code subject}. Its reason is {@link HealingWait#CONSENT} once an initiator may act. */
     HealingStatus.Outage assessOutage(Member subject) {
         List<Member> initiators = listInitiators(subject);
-        boolean spread = initiators.stream().allMatch(member -> member.state() == NodeState.NORMAL);
+        boolean spread = initiators.stream().allMatch(member -> isSpreading(member, subject));
         Duration downDuration = context.peers().getDownDuration(subject.id());
         Duration remainingDelay = computeRemainingDelay(subject, spread, downDuration);
         HealingWait reason = findObstacle(subject);
@@ -156,7 +156,7 @@ final class HealingPolicy {
 
     /**
      * Returns the UP members that may exclude {@code subject}, in the order in which they try: the one that has taken its
-     * tokens, or else its rack's standby members, or else NORMAL ones. No spare replaces a subject that is no target.
+     * tokens, or else its rack's standby members, or else those that stay. No spare replaces a subject that is no target.
      */
     List<Member> listInitiators(Member subject) {
         List<Member> members = membership.getMembers().stream()
@@ -166,7 +166,7 @@ final class HealingPolicy {
         return Stream.<Predicate<Member>>of(
                         member -> subject.equals(member.findRemainingPredecessor(membership)),
                         member -> target && member.state().isStandby(),
-                        member -> member.state() == NodeState.NORMAL)
+                        member -> member.state().isStaying())
                 .map(condition -> members.stream()
                         .filter(condition)
                         .sorted(Comparator.comparing(Member::state))
@@ -175,6 +175,11 @@ final class HealingPolicy {
                 .filter(initiators -> !initiators.isEmpty())
                 .findFirst()
                 .orElse(List.of());
+    }
+
+    /** Returns whether {@code initiator} would exclude {@code subject} without taking its tokens. */
+    boolean isSpreading(Member initiator, Member subject) {
+        return initiator.state().isStaying() && !subject.equals(initiator.findRemainingPredecessor(membership));
     }
 
     /** Returns the ranges whose other owners must consent. Those of a subject that has lost its tokens are the winner's. */

@@ -1,5 +1,6 @@
 package dev.tessaline.core.ring;
 
+import dev.tessaline.core.runtime.Arguments;
 import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
@@ -69,6 +70,13 @@ public record Member(
         }
     }
 
+    /** Rejects a value from which the next generation would overflow. */
+    public static long readGeneration(WireReader reader) {
+        long generation = reader.readVarLong();
+        Arguments.checkRange("generation", generation, 0L, Long.MAX_VALUE / 2);
+        return generation;
+    }
+
     public static Member decode(WireReader reader) {
         NodeId id = NodeId.decode(reader);
         String name = reader.readString();
@@ -80,7 +88,7 @@ public record Member(
                 NodeAddress.decode(reader),
                 reader.readEnum(NodeState.values()),
                 NodeTokens.decode(reader),
-                reader.readVarLong(),
+                readGeneration(reader),
                 reader.readVarLong(),
                 reader.readLong(),
                 (flaggedRack & HEALING_FLAG) == 0 ? HealingRecord.NONE : HealingRecord.decode(reader));

@@ -58,6 +58,10 @@ public enum Check {
     SINGLE_CLUSTER,
     /** Once faults stop, no two members have one name. */
     UNIQUE_NAMES,
+    /** A pause, flapping, an announced stop, a rack outage or a partition changes no token map. */
+    NEEDLESS_HEALING,
+    /** After a death without other faults, a spare soon has the node's ranges, and no other node has moved any. */
+    TIMELY_HEALING,
     /** No node throws an exception. */
     NO_EXCEPTION
 }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class FaultSchedule implements NodeObserver {
     private static final String OWNERSHIP_KEY_PREFIX = "ownership/";
     private static final int MAX_SKIPPED_STEP_COUNT = 24;
+    private static final double HEALING_FAULT_PROBABILITY = 0.3;
     static final Duration WHOLE_RUN_DURATION = Duration.ofDays(1);
 
     private final FaultContext context;
@@ -30,6 +31,7 @@ final class FaultSchedule implements NodeObserver {
     private final SimulatedOperator operator;
     private final DiskOperator diskOperator;
     private final FullDiskFaults fullDisks;
+    private final HealingFaults healing;
     private @Nullable SimulatedNode lastSteppedNode;
     private long stepCount;
 
@@ -44,6 +46,7 @@ final class FaultSchedule implements NodeObserver {
         this.diskOperator = new DiskOperator(context, limit);
         this.operator = new SimulatedOperator(context, limit, network);
         this.fullDisks = new FullDiskFaults(context, operator, processes, disks);
+        this.healing = new HealingFaults(context, operator, network, processes);
     }
 
     /** Runs the simulation through all faults, passes each to {@code onInjected}, and returns as they stop. */
@@ -69,6 +72,22 @@ final class FaultSchedule implements NodeObserver {
         operator.superviseCluster();
         diskOperator.superviseDisks();
         context.cluster.runUntil("the results of all commands", () -> !operator.hasPendingCommand());
+    }
+
+    /** Like {@link #injectFaults}, in a cluster with spares, and with {@link HealingFaults} before and between the others. */
+    void injectFaultsWithHealing(Consumer<FaultKind> onInjected, Consumer<HealingFaults.Kind> onHealingFault) {
+        healing.addSpares();
+        healing.injectFault(onHealingFault);
+        injectFaults(onInjected.andThen(_ -> {
+            if (context.random.drawBoolean(HEALING_FAULT_PROBABILITY)) {
+                healing.injectFault(onHealingFault);
+            }
+        }));
+    }
+
+    /** See {@link SimulatedOperator#removeHealedNodes}. */
+    void removeHealedNodes() {
+        operator.removeHealedNodes();
     }
 
     DiskDamage getDiskDamage() {

@@ -12,7 +12,11 @@ public enum RunKind {
     FUTURE_TIMESTAMPS(7),
 
     /** A short run with a heavy load of conditional writes, frequent purges, and many late messages. */
-    CONTENTION(5);
+    CONTENTION(5),
+    /** Any faults in a cluster with spares and a short healing delay, and also deaths and long outages. */
+    HEALING(6),
+    /** Outages that must move nothing, and then one death that must be healed in time and fail no request. */
+    HEALING_POLICY(13);
 
     private final int seedsPerRun;
 

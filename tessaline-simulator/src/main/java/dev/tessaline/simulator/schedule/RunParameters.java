@@ -1,5 +1,6 @@
 package dev.tessaline.simulator.schedule;
 
+import dev.tessaline.core.healing.HealingSettings;
 import dev.tessaline.core.liveness.MembershipSettings;
 import dev.tessaline.core.node.context.ProtocolSettings;
 import dev.tessaline.core.ownership.settings.DiskTrust;
@@ -38,14 +39,59 @@ record RunParameters(
     private static final int LONG_CHANGE_LOG_CAPACITY = 1 << 20;
     private static final int LOW_BYTES_PER_SECOND = 5_000;
 
-    static RunParameters draw(RandomChoices random) {
-        RunProfile profile = RunProfile.draw(random);
+    static RunParameters draw(RandomChoices random, RunKind kind) {
+        return switch (kind) {
+            case GENERAL, FUTURE_TIMESTAMPS -> draw(random, RunProfile.draw(random), HealingSettings.DEFAULT);
+            case CONTENTION -> drawContention(random);
+            case HEALING ->
+                draw(
+                        random,
+                        random.drawBoolean(0.85) ? RunProfile.ONE_DAMAGED_RACK : RunProfile.UNLIMITED_DAMAGE,
+                        drawHealing(random, 1000, 6000));
+            case HEALING_POLICY ->
+                draw(random, RunProfile.ONE_FAULTY_RACK, drawHealing(random, 15_000, 40_000))
+                        .withDefaultStreaming();
+        };
+    }
+
+    /** A rebuild under load and a tight throttle lasts so long that its catch-up exceeds the limit on recovery. */
+    private RunParameters withDefaultStreaming() {
+        ProtocolSettings protocol = cluster.protocol();
+        RepairSettings repair = new RepairSettings(
+                RepairSettings.DEFAULT.streaming(),
+                protocol.repair().polling(),
+                protocol.repair().purging());
+        return new RunParameters(
+                profile,
+                founderCount,
+                cluster.withProtocol(new ProtocolSettings(
+                        protocol.membership(),
+                        protocol.ownership(),
+                        protocol.replication(),
+                        repair,
+                        protocol.healing())),
+                workload,
+                network,
+                changeLogCapacity,
+                faultKinds,
+                faultCount,
+                maxFaultGapMillis,
+                maxFaultDurationMillis);
+    }
+
+    private static HealingSettings drawHealing(RandomChoices random, int minDelayMillis, int maxDelayMillis) {
+        Duration delay = random.drawMillis(minDelayMillis, maxDelayMillis);
+        return new HealingSettings(delay, delay.multipliedBy(3), random.drawInt(1, 2), Integer.MAX_VALUE);
+    }
+
+    private static RunParameters draw(RandomChoices random, RunProfile profile, HealingSettings healing) {
         boolean severe = profile.isSevere();
         ProtocolSettings protocol = new ProtocolSettings(
                 MembershipSettings.DEFAULT,
                 drawOwnership(random),
                 ReplicationSettings.DEFAULT.withRequestTimeout(random.drawMillis(1000, 10_000)),
-                drawRepair(random, severe));
+                drawRepair(random, severe),
+                healing);
         return new RunParameters(
                 profile,
                 random.drawInt(3, 7),
@@ -61,7 +107,7 @@ record RunParameters(
 
     /** Draws a {@link RunKind#CONTENTION} run. Its faults are short, so that most requests still reach a quorum. Streaming has
      * the default rate, since a catch-up has thousands of changes to fetch. */
-    static RunParameters drawContention(RandomChoices random) {
+    private static RunParameters drawContention(RandomChoices random) {
         RepairSettings repair = drawRepair(random, true);
         var purging = new RepairSettings.Purging(
                 random.drawMillis(20, 300), random.drawMillis(0.1, 100), random.drawMillis(0.1, 100), 2048);

@@ -51,8 +51,7 @@ public final class SeedRun {
     public SeedRun(long seed, RunKind runKind) {
         this.runKind = runKind;
         RandomChoices random = new RandomChoices(new SplittableRandom(~seed));
-        RunParameters parameters =
-                runKind == RunKind.CONTENTION ? RunParameters.drawContention(random) : RunParameters.draw(random);
+        RunParameters parameters = RunParameters.draw(random, runKind);
         this.seed = seed;
         this.cluster = new SimulatedCluster(seed, parameters.cluster());
         this.context = new FaultContext(cluster, random, parameters);
@@ -92,6 +91,7 @@ public final class SeedRun {
         counts.put("claims withdrawn", cluster.getNodes().sumCounter("ownership_events", "event", "claim_withdrawn"));
         counts.put("stores cloned", cluster.getNodes().sumCounter("streaming_clones"));
         counts.put("requests forwarded", cluster.getNodes().sumCounter("coordinator_forwarded"));
+        counts.put("nodes excluded by healing", cluster.getNodes().sumCounter("healing_started"));
         counts.put("messages", cluster.getNetwork().getTraffic().getMessageCount());
         return new SeedResult(seed, runKind, traceHash, counts, failure);
     }
@@ -118,6 +118,9 @@ public final class SeedRun {
         } else {
             cluster.initialize(context.parameters.founderCount());
             cluster.awaitSettled();
+        }
+        if (runKind == RunKind.HEALING_POLICY) {
+            new BenignOutages(context).injectOutages(outage -> counts.merge("outage " + outage, 1L, Long::sum));
         }
         List<Key> wrongFloorKeys = List.of();
         if (hasFutureTimestamps) {
@@ -154,9 +157,17 @@ public final class SeedRun {
         FaultSchedule schedule = new FaultSchedule(context, clocks, workload);
         cluster.getClient()
                 .setOverloaded(context.parameters.profile().isSevere() && seed % SEEDS_PER_OVERLOAD_RUN == 0);
-        RestoreClient restores =
-                seed % SEEDS_PER_RESTORE_RUN == 0 ? RestoreFaults.startRestores(context, clocks) : null;
-        schedule.injectFaults(onInjected);
+        // A restore brings pauses of its own.
+        RestoreClient restores = seed % SEEDS_PER_RESTORE_RUN == 0 && runKind != RunKind.HEALING_POLICY
+                ? RestoreFaults.startRestores(context, clocks)
+                : null;
+        switch (runKind) {
+            case HEALING ->
+                schedule.injectFaultsWithHealing(
+                        onInjected, fault -> counts.merge("healing fault " + fault, 1L, Long::sum));
+            case HEALING_POLICY -> new SingleDeath(context).killAndAwaitHealing();
+            default -> schedule.injectFaults(onInjected);
+        }
         if (restores != null) {
             restores.stop();
             counts.put("reads after a restore", restores.getCheckedReadCount());
@@ -173,7 +184,7 @@ public final class SeedRun {
             cluster.runFor(UNLIMITED_DAMAGE_FINAL_DURATION);
             cluster.getClient().finishHistories();
         } else {
-            verifyRecovery(workload, schedule.getDiskDamage());
+            verifyRecovery(workload, schedule);
         }
         counts.put("profile " + context.parameters.profile(), 1L);
         counts.put("requests successful", workload.getSuccessCount());
@@ -181,14 +192,15 @@ public final class SeedRun {
         counts.put("writes refused as OVERLOADED", cluster.getClient().getOverloadedWriteCount());
     }
 
-    private void verifyRecovery(Workload workload, DiskDamage disks) {
+    private void verifyRecovery(Workload workload, FaultSchedule schedule) {
         cluster.getLiveness().awaitTokenMapAgreement();
         cluster.verifyFinalState();
         checkAvailability(workload);
-        if (context.random.drawBoolean(DISASTER_PROBABILITY)) {
+        if (runKind != RunKind.HEALING_POLICY && context.random.drawBoolean(DISASTER_PROBABILITY)) {
             // The recovery is compared with the disks before it, so no job may still write.
             cluster.runFor(RestoreClient.MAX_DRAIN_DURATION);
-            new DisasterRecovery(context, disks).damageAndRecover();
+            schedule.removeHealedNodes();
+            new DisasterRecovery(context, schedule.getDiskDamage()).damageAndRecover();
             counts.put("recoveries of two or three racks", 1L);
         }
     }

@@ -1,5 +1,8 @@
 package dev.tessaline.simulator.schedule;
 
+import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.core.ownership.descriptor.Epoch;
+import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;
@@ -30,6 +33,9 @@ final class SimulatedOperator {
     private final NetworkFaults networkFaults;
     /** The nodes that were ever asked to leave, or chosen for removal. */
     private final Set<SimulatedNode> departingNodes = new HashSet<>();
+
+    /** The nodes that healing must replace, so that this operator never removes them. */
+    private final List<SimulatedNode> deadNodes = new ArrayList<>();
 
     SimulatedOperator(FaultContext context, DamageLimit limit, NetworkFaults networkFaults) {
         this.context = context;
@@ -142,6 +148,56 @@ final class SimulatedOperator {
         return true;
     }
 
+    /** Destroys {@code node} and leaves it to healing. Several dead nodes would suspend that, so they die in turn. */
+    boolean destroyNode(SimulatedNode node) {
+        if (!node.isMember()
+                || !node.getNode().getHealing().isSupported()
+                || node.hasActiveDuplicate()
+                || !listUnhealedNodes().isEmpty()
+                || !limit.tryDamageRack(node.getRack())) {
+            return false;
+        }
+        context.log("destroy " + node + " and leave it to healing");
+        departingNodes.add(node);
+        deadNodes.add(node);
+        node.retire();
+        if (nodes.getActiveNodes(node.getRack()).isEmpty()) {
+            addSpare(node.getRack());
+        }
+        limit.trackAcceptedRemoval(() -> !listUnhealedNodes().contains(node));
+        return true;
+    }
+
+    /** Returns the destroyed nodes that an active node regards as JOINING, NORMAL or LEAVING, or may do so when it runs. */
+    private List<SimulatedNode> listUnhealedNodes() {
+        return deadNodes.stream()
+                .filter(dead -> nodes.getActiveNodes().stream()
+                        .filter(node -> !node.getId().equals(NodeId.NONE))
+                        .anyMatch(node -> !node.isMember() || isKnownActive(node, dead)))
+                .toList();
+    }
+
+    private static boolean isKnownActive(SimulatedNode observer, SimulatedNode node) {
+        Member member = observer.getView().getMember(node.getId());
+        return member != null && member.isActive();
+    }
+
+    /** Lets {@link #superviseCluster} remove the dead nodes, for which a recovery would wait. */
+    void removeHealedNodes() {
+        deadNodes.clear();
+    }
+
+    boolean addSpare(int rack) {
+        if (isFull(rack)) {
+            return false;
+        }
+
+        SimulatedNode spare = createNode(rack);
+        spare.markSpare();
+        spare.start();
+        return true;
+    }
+
     boolean replaceNode(SimulatedNode node) {
         boolean knownToAll = nodes.getActiveNodes().stream()
                 .allMatch(other ->
@@ -185,23 +241,52 @@ final class SimulatedOperator {
      */
     void superviseCluster() {
         for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
-            if (nodes.getActiveNodes(rack).stream()
-                    .allMatch(node -> node.isMember() && node.getMember().state() == NodeState.LEAVING)) {
+            List<SimulatedNode> rackNodes = nodes.getActiveNodes(rack);
+            if (rackNodes.stream()
+                            .allMatch(node -> node.isMember()
+                                    && !node.getMember().state().isStaying()
+                                    && !node.getMember().state().isDeparted())
+                    && (rackNodes.isEmpty()
+                            || rackNodes.stream()
+                                    .anyMatch(node -> node.getMember().state() == NodeState.LEAVING))) {
                 addNode(rack);
             }
         }
         for (SimulatedNode node : nodes.getAllNodes()) {
-            if (node.isRetired() && !node.hasActiveDuplicate() && limit.hasDamagedAnyRack()) {
+            if (node.isRetired()
+                    && (!deadNodes.contains(node) || blocksTakeover(node))
+                    && !node.hasActiveDuplicate()
+                    && limit.hasDamagedAnyRack()) {
                 tryRemoval(node);
             }
         }
         context.scheduler.schedule(CONVICTION_DURATION, this::superviseCluster);
     }
 
+    /** A witness that dies before it has recorded the last step of a takeover leaves one voter, which cannot heal it. */
+    private boolean blocksTakeover(SimulatedNode dead) {
+        return nodes.getRunningMembers().stream()
+                .anyMatch(node -> !node.getStates()
+                        .findRanges(state -> {
+                            Entry entry = state.descriptor().getEntry(node.getRack());
+                            return state.role() == Role.OWNER
+                                    && !state.voting()
+                                    && entry.epoch().sequence() == 0
+                                    && entry.epoch().isAbove(Epoch.GENESIS)
+                                    && !entry.isWithdrawal()
+                                    && state.descriptor()
+                                            .getEntry(dead.getRack())
+                                            .owner()
+                                            .equals(dead.getId());
+                        })
+                        .isEmpty());
+    }
+
     /** A joiner with a weight is rejected by a seed for which this is false. */
     private static boolean isKnownGrouped(SimulatedNode node, int rack) {
         return node.isMember()
-                && node.getMember().tokens() instanceof TokenSets
+                && (node.getMember().tokens() instanceof TokenSets
+                        || node.getMember().state().isStandby())
                 && new TokenSetAllocator(node.getView().getMembers(), rack, 1).isRackGrouped();
     }
 

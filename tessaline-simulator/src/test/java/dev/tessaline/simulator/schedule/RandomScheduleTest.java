@@ -34,6 +34,7 @@ class RandomScheduleTest {
                         .map(kind -> "fault " + kind)
                         .toList());
         assertThat(results).anyMatch(result -> result.counts().getOrDefault("claims withdrawn", 0L) > 0);
+        assertThat(results).anyMatch(result -> result.counts().getOrDefault("nodes excluded by healing", 0L) > 1);
         assertThat(results).anyMatch(result -> result.counts().getOrDefault("reads after a restore", 0L) > 0);
         assertThat(results).anyMatch(result -> result.counts().containsKey("runs with timestamps far in the future"));
     }

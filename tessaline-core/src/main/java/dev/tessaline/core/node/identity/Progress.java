@@ -1,5 +1,6 @@
 package dev.tessaline.core.node.identity;
 
+import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
@@ -9,7 +10,7 @@ public record Progress(long generation, long durablePosition) implements Encodab
     public static final Progress NONE = new Progress(0, 0);
 
     public static Progress decode(WireReader reader) {
-        return new Progress(reader.readVarLong(), reader.readVarLong());
+        return new Progress(Member.readGeneration(reader), reader.readVarLong());
     }
 
     public boolean isAheadOf(Progress other) {

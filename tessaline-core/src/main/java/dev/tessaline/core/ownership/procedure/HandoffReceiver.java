@@ -4,6 +4,8 @@ import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.Epoch;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ownership.message.RangeReport;
+import dev.tessaline.core.ownership.message.RangeRequest;
+import dev.tessaline.core.ownership.peer.OwnerLocator;
 import dev.tessaline.core.ownership.peer.RangeClient;
 import dev.tessaline.core.ownership.persistence.Stage;
 import dev.tessaline.core.ownership.state.LocalRange;
@@ -21,6 +23,7 @@ import dev.tessaline.core.ring.NodeId;
 final class HandoffReceiver implements RangeProcedure {
     private final OwnershipContext context;
     private final RangeClient client;
+    private final OwnerLocator locator;
     private final SnapshotPuller puller;
     private final CopyDiscarder discarder;
 
@@ -30,9 +33,15 @@ final class HandoffReceiver implements RangeProcedure {
      */
     private final IntervalMap<Epoch> acceptedEpochs = new IntervalMap<>(Epoch.ZERO);
 
-    HandoffReceiver(OwnershipContext context, RangeClient client, SnapshotPuller puller, CopyDiscarder discarder) {
+    HandoffReceiver(
+            OwnershipContext context,
+            RangeClient client,
+            OwnerLocator locator,
+            SnapshotPuller puller,
+            CopyDiscarder discarder) {
         this.context = context;
         this.client = client;
+        this.locator = locator;
         this.puller = puller;
         this.discarder = discarder;
     }
@@ -77,6 +86,10 @@ final class HandoffReceiver implements RangeProcedure {
         NodeId owner = range.getEntry().owner();
         RangeReport report = client.askPeer(range, owner, range.createExchangeRequest());
         if (report == null && !range.awaitOwnerDeparture()) {
+            if (range.isOwnerExcluded()) {
+                // That owner may never answer again. The entry of the target's takeover then ends this role.
+                locator.askOwner(range, context.rack(), new RangeRequest.Poll());
+            }
             range.getWork().waitFor(MoveKind.HANDOFF_IN, WaitCause.OWNER, owner);
         } else if (report != null && report.getRole() == Role.OWNER) {
             if (range.getStage() == Stage.RECEIVING && range.isLocalProcessPending()) {

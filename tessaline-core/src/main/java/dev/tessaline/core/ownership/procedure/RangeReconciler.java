@@ -75,7 +75,7 @@ public final class RangeReconciler {
                 new RestartCatchUp(context, locator, puller),
                 new EntryRecorder(context, client, locator, predecessorDelay),
                 handoffSender,
-                new HandoffReceiver(context, client, puller, discarder),
+                new HandoffReceiver(context, client, locator, puller, discarder),
                 new TakeoverTrigger(context, client, locator, takeover, predecessorDelay),
                 new RangeCleanup(context, client, locator, discarder));
     }

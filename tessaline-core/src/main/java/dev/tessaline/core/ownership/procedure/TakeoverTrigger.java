@@ -14,7 +14,6 @@ import dev.tessaline.core.ownership.state.RangeWork;
 import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ownership.status.OwnershipEvent;
 import dev.tessaline.core.ownership.status.WaitCause;
-import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +63,7 @@ final class TakeoverTrigger implements RangeProcedure {
                     && witnessesVote
                     && awaitPendingNode(range)
                     && awaitCompetingClaim(range)) {
-                if (range.getRole() == Role.PENDING && isOwnerExcluded(range)) {
+                if (range.getRole() == Role.PENDING && range.isOwnerExcluded()) {
                     // As for an owner that has departed, but only now that the witnesses can replace the partial copy.
                     range.setStage(Stage.NONE);
                 }
@@ -112,7 +111,7 @@ final class TakeoverTrigger implements RangeProcedure {
     /** An owner that has returned hands the range off instead. Two fenced racks would leave no quorum. */
     private boolean awaitExcludedOwner(LocalRange range) {
         NodeId owner = range.getEntry().owner();
-        if (!isOwnerExcluded(range)
+        if (!range.isOwnerExcluded()
                 || context.clusterView().isUp(owner)
                 || !client.isSilent(range, owner)
                 || context.getWitnessRacks().stream().anyMatch(range.getDescriptor()::isFenced)) {
@@ -122,11 +121,6 @@ final class TakeoverTrigger implements RangeProcedure {
         return range.getWork()
                 .awaitTimeout(
                         RangeWork.Timeout.EXCLUDED_OWNER, context.settings().handoffDelay());
-    }
-
-    private boolean isOwnerExcluded(LocalRange range) {
-        Member owner = context.findPeer(range.getEntry().owner());
-        return owner != null && owner.state().isStandby();
     }
 
     /** An owner that returns can see the claim of its successor before gossip shows that it is no longer the target. */

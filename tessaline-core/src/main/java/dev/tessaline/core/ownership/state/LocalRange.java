@@ -154,6 +154,12 @@ public final class LocalRange {
                 : owner.state().isDeparted() || context.isInOtherRack(owner.id(), context.rack());
     }
 
+    /** Returns whether the owner in the local rack is another node that has lost its tokens to healing. */
+    public boolean isOwnerExcluded() {
+        Member owner = context.findPeer(getEntry().owner());
+        return owner != null && owner.state().isStandby();
+    }
+
     /** Returns whether the procedures have seen the present state and have nothing to do. */
     public boolean isIdle() {
         return work == null && !dirty;

@@ -1,0 +1,361 @@
+package dev.tessaline.simulator.healing;
+
+import static dev.tessaline.simulator.healing.HealingScenario.DELAY;
+import static dev.tessaline.simulator.healing.HealingScenario.KEY;
+import static dev.tessaline.simulator.healing.HealingScenario.SETTINGS;
+import static dev.tessaline.simulator.healing.HealingScenario.STOP_DELAY;
+import static dev.tessaline.simulator.healing.HealingScenario.TOKEN;
+import static dev.tessaline.simulator.healing.HealingScenario.countEvents;
+import static dev.tessaline.simulator.healing.HealingScenario.getState;
+import static dev.tessaline.simulator.healing.HealingScenario.reportDiskUsage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.healing.HealingSettings;
+import dev.tessaline.core.healing.HealingWait;
+import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.ownership.message.OwnershipRpc;
+import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenScheme;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.wire.Empty;
+import dev.tessaline.simulator.environment.NetworkRule;
+import dev.tessaline.simulator.node.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A spare replaces a node, which may return at any step. */
+@Tag("slow")
+class SpareReplacementTest {
+    enum Step {
+        ANNOUNCED,
+        EXCLUDED,
+        CLAIMED,
+        FINISHED
+    }
+
+    enum Absence {
+        CRASH,
+        REBOOT,
+        WIPE,
+        PARTITION
+    }
+
+    @ParameterizedTest
+    @EnumSource(TokenScheme.class)
+    void spareTakesExactlyTheRangesOfADeadNode(TokenScheme scheme) {
+        HealingScenario scenario = new HealingScenario(9, scheme, SETTINGS);
+        SimulatedNode spare = scenario.addSpare(0);
+        SimulatedNode otherRackSpare = scenario.addSpare(1);
+        RangeSet expectedRanges = scenario.ownerC.getView().getTokenMap().getTargetRanges(scenario.ownerA.getId());
+
+        scenario.ownerA.retire();
+        scenario.assertNothingMoves(DELAY);
+        assertThat(scenario.listWaitReasons()).containsExactly(HealingWait.DELAY);
+        scenario.awaitState(spare, NodeState.NORMAL);
+
+        assertThat(spare.getStates().findRanges(ReplicaState::voting)).isEqualTo(expectedRanges);
+        assertThat(getState(scenario.ownerC, scenario.ownerA)).isEqualTo(NodeState.OUT);
+        assertThat(otherRackSpare.getMember().state()).isEqualTo(NodeState.SPARE);
+        scenario.verifyFinalState();
+        assertThat(scenario.cluster.getNodes().sumCounter("ownership_events", "event", "handoff_started"))
+                .isZero();
+        assertThat(scenario.cluster.getNodes().sumCounter("ownership_events", "event", "takeover_started"))
+                .isEqualTo(countEvents(spare, "takeover_started"));
+    }
+
+    static Stream<Arguments> listReturns() {
+        return Stream.of(Step.values())
+                .flatMap(step -> Stream.of(Absence.values()).map(absence -> Arguments.of(step, absence)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listReturns")
+    void nodeThatReturnsCausesNoSecondMove(Step step, Absence absence) {
+        HealingScenario scenario = new HealingScenario(6);
+        SimulatedNode spare = scenario.addSpare(0);
+        SimulatedNode node = scenario.ownerA;
+        NetworkRule transferBlock = scenario.blockTransfers(spare);
+        Runnable endAbsence = beginAbsence(scenario, absence);
+        scenario.writeKeys();
+        switch (step) {
+            case ANNOUNCED -> scenario.awaitState(spare, NodeState.JOINING);
+            case EXCLUDED -> scenario.cluster.runUntil("the exclusion", () -> getState(spare, node) == NodeState.OUT);
+            case CLAIMED -> scenario.awaitClaim();
+            case FINISHED -> {
+                transferBlock.remove();
+                scenario.awaitState(spare, NodeState.NORMAL);
+            }
+        }
+
+        endAbsence.run();
+        scenario.cluster.runFor(Duration.ofSeconds(10));
+        scenario.writeKeys();
+        if (absence != Absence.WIPE && step != Step.FINISHED) {
+            assertThat(node.getStoredValue(Key.of(KEY)))
+                    .as("the copy of the returned node")
+                    .isNotNull();
+        }
+        transferBlock.remove();
+        scenario.verifyFinalState();
+
+        boolean replaced = step != Step.ANNOUNCED;
+        assertThat(node.getMember().state()).isEqualTo(replaced ? NodeState.SPARE : NodeState.NORMAL);
+        assertThat(spare.getMember().state()).isEqualTo(replaced ? NodeState.NORMAL : NodeState.SPARE);
+        if (replaced) {
+            assertThat(scenario.cluster.getNodes().sumCounter("ownership_events", "event", "takeover_started"))
+                    .isEqualTo(countEvents(spare, "takeover_started"));
+            assertThat(countEvents(spare, "handoff_started")).isZero();
+        }
+    }
+
+    private static Runnable beginAbsence(HealingScenario scenario, Absence absence) {
+        SimulatedNode node = scenario.ownerA;
+        switch (absence) {
+            case PARTITION -> {
+                return scenario.cluster.partition(node.getName())::remove;
+            }
+            case CRASH -> node.crash();
+            case REBOOT -> node.losePower();
+            case WIPE -> {
+                node.crash();
+                node.getDisk().wipe();
+            }
+        }
+        return node::start;
+    }
+
+    @Test
+    void nodeThatSeesTheClaimBeforeItsExclusionMakesNoClaim() {
+        HealingScenario scenario = new HealingScenario(3);
+        SimulatedNode spare = scenario.addSpare(0);
+        SimulatedNode node = scenario.ownerA;
+        scenario.blockTransfers(spare);
+        NetworkRule partition = scenario.cluster.partition(node.getName());
+        scenario.awaitClaim();
+        NetworkRule gossipBlock = scenario.cluster
+                .getNetwork()
+                .drop(packet -> packet.involvesHost(node.getHost())
+                        && packet.lane() == Lane.DATAGRAM
+                        && packet.requestType() != OwnershipRpc.GET_DIGEST.type());
+
+        partition.remove();
+        scenario.cluster.runUntil(
+                "the node sees the claim",
+                () -> node.getState(TOKEN).descriptor().isFenced(0));
+        scenario.cluster.runFor(Duration.ofSeconds(2));
+        assertThat(node.getMember().state()).isEqualTo(NodeState.NORMAL);
+        gossipBlock.remove();
+        scenario.verifyFinalState();
+
+        assertThat(countEvents(node, "takeover_started")).isZero();
+    }
+
+    @Test
+    void returnedNodeRestoresTheQuorumAfterAWitnessDiesDuringTheRebuild() {
+        HealingScenario scenario = new HealingScenario(3);
+        SimulatedNode spare = scenario.addSpare(0);
+        SimulatedNode secondSpare = scenario.addSpare(1);
+        NetworkRule transferBlock = scenario.blockTransfers(spare);
+        NetworkRule partition = scenario.cluster.partition(scenario.ownerA.getName());
+        scenario.writeKeys();
+        scenario.awaitClaim();
+
+        scenario.ownerB.retire();
+        partition.remove();
+        scenario.cluster.runFor(Duration.ofSeconds(15));
+
+        scenario.assertKeysAreReadable();
+        scenario.assertNothingMoves(DELAY.multipliedBy(2));
+        transferBlock.remove();
+        scenario.awaitState(secondSpare, NodeState.NORMAL);
+        scenario.verifyFinalState();
+    }
+
+    @Test
+    void nodeThatDiesAgainDuringItsHandoffIsRebuilt() {
+        HealingScenario scenario = new HealingScenario(3);
+        SimulatedNode spare = scenario.addSpare(0);
+        NetworkRule partition = scenario.cluster.partition(scenario.ownerA.getName());
+        scenario.cluster.runUntil("the exclusion", () -> getState(spare, scenario.ownerA) == NodeState.OUT);
+        partition.remove();
+        scenario.cluster.runUntil("the handoff", () -> spare.getState(TOKEN).role() == Role.PENDING);
+
+        scenario.ownerA.retire();
+
+        scenario.verifyFinalState();
+        assertThat(spare.getMember().state()).isEqualTo(NodeState.NORMAL);
+    }
+
+    @ParameterizedTest
+    @EnumSource(TokenScheme.class)
+    void secondSpareReplacesOneThatDiesDuringTheRebuild(TokenScheme scheme) {
+        HealingScenario scenario = new HealingScenario(6, scheme, SETTINGS);
+        SimulatedNode spare = scenario.addSpare(0);
+        RangeSet expectedRanges = scenario.ownerC.getView().getTokenMap().getTargetRanges(scenario.ownerA.getId());
+        scenario.blockTransfers(spare);
+        scenario.ownerA.retire();
+        scenario.awaitClaim();
+        SimulatedNode secondSpare = scenario.addSpare(0);
+
+        spare.retire();
+        scenario.awaitState(secondSpare, NodeState.NORMAL);
+
+        assertThat(secondSpare.getStates().findRanges(ReplicaState::voting)).isEqualTo(expectedRanges);
+        scenario.verifyFinalState();
+    }
+
+    @Test
+    void formerReceiverOfADeadNodeDeletesItsPartialCopy() {
+        HealingScenario scenario = new HealingScenario(3);
+        SimulatedNode spare = scenario.addSpare(0);
+        SimulatedNode joiner = scenario.cluster.join("a3");
+        scenario.cluster.runUntil(
+                "the handoff",
+                () -> !joiner.getStates()
+                        .findRanges(state -> state.role() == Role.PENDING)
+                        .isEmpty());
+
+        scenario.ownerA.retire();
+        scenario.cluster.leave(joiner.getName());
+
+        scenario.verifyFinalState();
+        assertThat(joiner.isRetired()).isTrue();
+        assertThat(spare.getStates().findRanges(ReplicaState::voting)).isEqualTo(RangeSet.ALL);
+    }
+
+    @Test
+    void returnedNodeReplacesTheSpareThatDiesDuringTheRebuild() {
+        HealingScenario scenario = new HealingScenario(3);
+        SimulatedNode spare = scenario.addSpare(0);
+        scenario.blockTransfers(spare);
+        scenario.ownerA.crash();
+        scenario.awaitClaim();
+        scenario.writeKeys();
+
+        spare.retire();
+        scenario.ownerA.start();
+
+        scenario.verifyFinalState();
+        assertThat(scenario.ownerA.getMember().state()).isEqualTo(NodeState.NORMAL);
+    }
+
+    @Test
+    void oneOfTwoCompetingSparesBecomesASpareAgain() {
+        HealingScenario scenario = new HealingScenario(6);
+        List<SimulatedNode> spares = List.of(scenario.addSpare(0), scenario.addSpare(0));
+
+        scenario.ownerA.retire(); // Neither spare reaches a witness until it is the turn of both.
+        NetworkRule rule = scenario.cluster
+                .getNetwork()
+                .drop(packet -> packet.lane() == Lane.CONTROL
+                        && spares.stream().map(SimulatedNode::getHost).anyMatch(packet::involvesHost));
+        scenario.cluster.runFor(DELAY.multipliedBy(3));
+        rule.remove();
+        // Gossip tells neither that the other has taken the tokens.
+        NetworkRule gossipBlock = scenario.cluster
+                .getNetwork()
+                .drop(packet -> packet.lane() == Lane.DATAGRAM
+                        && spares.stream().map(SimulatedNode::getHost).anyMatch(packet.destination()::equals));
+        scenario.cluster.runUntil(
+                "both have the tokens",
+                () -> spares.stream().allMatch(spare -> spare.getMember().isSuccessor()));
+        gossipBlock.remove();
+
+        scenario.verifyFinalState();
+
+        assertThat(spares.stream().map(spare -> spare.getMember().state()))
+                .containsExactlyInAnyOrder(NodeState.NORMAL, NodeState.SPARE);
+    }
+
+    @ParameterizedTest
+    @EnumSource(
+            value = Step.class,
+            names = {"ANNOUNCED", "EXCLUDED", "CLAIMED"})
+    void healingSurvivesARestartOfTheSpare(Step step) {
+        HealingScenario scenario = new HealingScenario(3);
+        SimulatedNode spare = scenario.addSpare(0);
+        scenario.ownerA.retire();
+        scenario.awaitState(spare, NodeState.JOINING);
+        if (step != Step.ANNOUNCED) {
+            scenario.cluster.runUntil("the exclusion", () -> getState(spare, scenario.ownerA) == NodeState.OUT);
+        }
+        if (step == Step.CLAIMED) {
+            scenario.awaitClaim();
+        }
+
+        spare.restart();
+
+        scenario.verifyFinalState();
+        assertThat(spare.getMember().state()).isEqualTo(NodeState.NORMAL);
+    }
+
+    @Test
+    void twentyDeathsInARowNeedNoCommand() {
+        HealingScenario scenario =
+                new HealingScenario(6, TokenScheme.GROUPED, new HealingSettings(DELAY, STOP_DELAY, 2, 20));
+        for (int index = 0; index < 20; index++) {
+            int rack = index % 2;
+            SimulatedNode spare = scenario.addSpare(rack);
+
+            scenario.cluster.getTarget(KEY, rack).retire();
+            scenario.writeKeys();
+            scenario.awaitState(spare, NodeState.NORMAL);
+            scenario.cluster.awaitSettled();
+        }
+        scenario.verifyFinalState();
+    }
+
+    @ParameterizedTest
+    @EnumSource(TokenScheme.class)
+    void rackWithoutASpareAbsorbsTheRangesOnceItHasRoom(TokenScheme scheme) {
+        HealingScenario scenario =
+                new HealingScenario(6, scheme, new HealingSettings(Duration.ofSeconds(5), STOP_DELAY, 2, 3));
+        scenario.ownerA.crash();
+        SimulatedNode receiver =
+                scenario.cluster.getNode(scenario.ownerA.getName().equals("a1") ? "a2" : "a1");
+        Stream.of(receiver, scenario.ownerB, scenario.ownerC).forEach(node -> reportDiskUsage(node, 10));
+        scenario.assertNothingMoves(Duration.ofSeconds(60));
+        assertThat(scenario.listWaitReasons()).containsExactly(HealingWait.NO_SPARE);
+
+        // The receiver would hold about twice as much as now.
+        Stream.of(receiver, scenario.ownerB, scenario.ownerC).forEach(node -> reportDiskUsage(node, 55));
+        scenario.assertNothingMoves(Duration.ofSeconds(30));
+        assertThat(receiver.getNode().getHealth().findProblems())
+                .anyMatch(problem -> problem.cause().contains("over 80% full"));
+        Stream.of(receiver, scenario.ownerB, scenario.ownerC).forEach(node -> reportDiskUsage(node, 25));
+        scenario.cluster.runUntil(
+                "the takeover",
+                () -> receiver.getStates().findRanges(ReplicaState::voting).equals(RangeSet.ALL));
+        scenario.ownerA.start();
+
+        scenario.verifyFinalState();
+        assertThat(scenario.ownerA.getMember().state()).isEqualTo(NodeState.SPARE);
+    }
+
+    @Test
+    void spareJoinsARackThatHasLostAllItsOtherMembers() {
+        HealingScenario scenario = new HealingScenario(6);
+        SimulatedNode spare = scenario.addSpare(0);
+        scenario.cluster.getNode("a1").retire();
+        scenario.cluster.getNode("a2").retire();
+        scenario.cluster.runFor(Duration.ofSeconds(15));
+
+        scenario.cluster.runCommand("remove both", callback -> {
+            scenario.ownerB.getAdmin().removeMember("a1", _ -> {});
+            scenario.ownerC.getAdmin().removeMember("a2", _ -> callback.onSuccess(Empty.INSTANCE));
+        });
+
+        scenario.verifyFinalState();
+        assertThat(spare.getStates().findRanges(ReplicaState::voting)).isEqualTo(RangeSet.ALL);
+    }
+}
