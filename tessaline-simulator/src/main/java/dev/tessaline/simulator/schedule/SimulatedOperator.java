@@ -1,5 +1,8 @@
 package dev.tessaline.simulator.schedule;
 
+import java.util.HashMap;
+import java.util.Map;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.Epoch;
 import dev.tessaline.core.ownership.descriptor.Role;
@@ -22,6 +25,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class SimulatedOperator {
     private static final int MAX_RACK_SIZE = 4;
     private static final int MAX_WEIGHT = 3;
+private static final int MIN_BLOCKING_CHECK_COUNT = 5;
     private static final Duration REMOVAL_RETRY_INTERVAL = Duration.ofMillis(500);
     private static final Duration SEED_WAIT_DURATION = Duration.ofSeconds(4);
     private static final Duration CONVICTION_DURATION = Duration.ofSeconds(8);
@@ -34,8 +38,10 @@ final class SimulatedOperator {
     /** The nodes that were ever asked to leave, or chosen for removal. */
     private final Set<SimulatedNode> departingNodes = new HashSet<>();
 
-    /** The nodes that healing must replace, so that this operator never removes them. */
+    /** The nodes that healing must replace, so that this operator removes one only if it {@link #blocksTakeover}. */
     private final List<SimulatedNode> deadNodes = new ArrayList<>();
+
+private final Map<SimulatedNode, Integer> blockingCheckCounts = new HashMap<>();
 
     SimulatedOperator(FaultContext context, DamageLimit limit, NetworkFaults networkFaults) {
         this.context = context;
@@ -263,23 +269,22 @@ final class SimulatedOperator {
         context.scheduler.schedule(CONVICTION_DURATION, this::superviseCluster);
     }
 
-    /** A witness that dies before it has recorded the last step of a takeover leaves one voter, which cannot heal it. */
+    /**
+     * A witness that dies during a takeover can leave one rack that votes, and healing needs two. A fence is normally
+     * withdrawn within seconds, so only one that lasts counts.
+     */
     private boolean blocksTakeover(SimulatedNode dead) {
-        return nodes.getRunningMembers().stream()
-                .anyMatch(node -> !node.getStates()
-                        .findRanges(state -> {
-                            Entry entry = state.descriptor().getEntry(node.getRack());
-                            return state.role() == Role.OWNER
-                                    && !state.voting()
-                                    && entry.epoch().sequence() == 0
-                                    && entry.epoch().isAbove(Epoch.GENESIS)
-                                    && !entry.isWithdrawal()
-                                    && state.descriptor()
-                                            .getEntry(dead.getRack())
-                                            .owner()
-                                            .equals(dead.getId());
-                        })
-                        .isEmpty());
+        boolean blocking = nodes.getRunningMembers().stream()
+                .filter(node -> node.getRack() != dead.getRack())
+                .anyMatch(node -> !node.getStates().findRanges(state -> state.descriptor().getEntry(dead.getRack()).owner().equals(dead.getId()) && isInTakeover(state, node.getRack())).isEmpty());
+        int checkCount = blocking ? blockingCheckCounts.getOrDefault(dead, 0) + 1 : 0;
+        blockingCheckCounts.put(dead, checkCount);
+        return checkCount >= MIN_BLOCKING_CHECK_COUNT;
+    }
+
+    private static boolean isInTakeover(ReplicaState state, int rack) {
+        Epoch epoch = state.descriptor().getEntry(rack).epoch();
+        return state.role() == Role.OWNER && (state.descriptor().isFenced(rack) || (!state.voting() && epoch.sequence() == 0 && epoch.isAbove(Epoch.GENESIS)));
     }
 
     /** A joiner with a weight is rejected by a seed for which this is false. */

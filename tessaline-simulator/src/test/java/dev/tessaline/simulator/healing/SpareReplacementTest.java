@@ -1,5 +1,7 @@
 package dev.tessaline.simulator.healing;
 
+import dev.tessaline.core.ring.Member;
+import java.util.stream.IntStream;
 import static dev.tessaline.simulator.healing.HealingScenario.DELAY;
 import static dev.tessaline.simulator.healing.HealingScenario.KEY;
 import static dev.tessaline.simulator.healing.HealingScenario.SETTINGS;
@@ -231,6 +233,21 @@ class SpareReplacementTest {
         scenario.verifyFinalState();
         assertThat(joiner.isRetired()).isTrue();
         assertThat(spare.getStates().findRanges(ReplicaState::voting)).isEqualTo(RangeSet.ALL);
+    }
+
+    @Test
+    void nodeReturnsAfterAllItsWitnessesWereReplacedToo() {
+        HealingScenario scenario = new HealingScenario(3);
+        List<SimulatedNode> spares = IntStream.range(0, Member.RACK_COUNT).mapToObj(scenario::addSpare).toList();
+        for (SimulatedNode founder : List.of(scenario.ownerA, scenario.ownerB, scenario.ownerC)) {
+            founder.retire();
+            scenario.awaitState(spares.get(founder.getRack()), NodeState.NORMAL);
+        }
+
+        scenario.ownerA.start();
+
+        scenario.awaitState(scenario.ownerA, NodeState.SPARE);
+        scenario.cluster.verifyFinalState();
     }
 
     @Test
