@@ -16,6 +16,7 @@ import dev.tessaline.core.wire.WireWriter;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -131,8 +132,10 @@ final class ConsentServer {
 
     private boolean isOtherRackHealing(int subjectRack, RangeSet ranges) {
         consentsBySubject
-                .values()
-                .removeIf(consent -> context.getTimeNanos() - consent.timeNanos > CONSENT_LIFETIME.toNanos());
+                .entrySet()
+                .removeIf(entry -> context.getTimeNanos() - entry.getValue().timeNanos > CONSENT_LIFETIME.toNanos()
+                        || !Objects.requireNonNull(context.membership().getMember(entry.getKey()))
+                                .isActive());
         return consentsBySubject.values().stream()
                         .anyMatch(consent -> consent.rack != subjectRack
                                 && !consent.ranges.intersect(ranges).isEmpty())

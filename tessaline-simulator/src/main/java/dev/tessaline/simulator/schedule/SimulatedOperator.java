@@ -1,10 +1,7 @@
 package dev.tessaline.simulator.schedule;
 
-import java.util.HashMap;
-import java.util.Map;
-import dev.tessaline.core.ownership.descriptor.ReplicaState;
-import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.Epoch;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
@@ -16,8 +13,10 @@ import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -25,7 +24,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class SimulatedOperator {
     private static final int MAX_RACK_SIZE = 4;
     private static final int MAX_WEIGHT = 3;
-private static final int MIN_BLOCKING_CHECK_COUNT = 5;
+    private static final int MIN_BLOCKING_CHECK_COUNT = 5;
     private static final Duration REMOVAL_RETRY_INTERVAL = Duration.ofMillis(500);
     private static final Duration SEED_WAIT_DURATION = Duration.ofSeconds(4);
     private static final Duration CONVICTION_DURATION = Duration.ofSeconds(8);
@@ -41,7 +40,7 @@ private static final int MIN_BLOCKING_CHECK_COUNT = 5;
     /** The nodes that healing must replace, so that this operator removes one only if it {@link #blocksTakeover}. */
     private final List<SimulatedNode> deadNodes = new ArrayList<>();
 
-private final Map<SimulatedNode, Integer> blockingCheckCounts = new HashMap<>();
+    private final Map<SimulatedNode, Integer> blockingCheckCounts = new HashMap<>();
 
     SimulatedOperator(FaultContext context, DamageLimit limit, NetworkFaults networkFaults) {
         this.context = context;
@@ -276,7 +275,13 @@ private final Map<SimulatedNode, Integer> blockingCheckCounts = new HashMap<>();
     private boolean blocksTakeover(SimulatedNode dead) {
         boolean blocking = nodes.getRunningMembers().stream()
                 .filter(node -> node.getRack() != dead.getRack())
-                .anyMatch(node -> !node.getStates().findRanges(state -> state.descriptor().getEntry(dead.getRack()).owner().equals(dead.getId()) && isInTakeover(state, node.getRack())).isEmpty());
+                .anyMatch(node -> !node.getStates()
+                        .findRanges(state -> state.descriptor()
+                                        .getEntry(dead.getRack())
+                                        .owner()
+                                        .equals(dead.getId())
+                                && isInTakeover(state, node.getRack()))
+                        .isEmpty());
         int checkCount = blocking ? blockingCheckCounts.getOrDefault(dead, 0) + 1 : 0;
         blockingCheckCounts.put(dead, checkCount);
         return checkCount >= MIN_BLOCKING_CHECK_COUNT;
@@ -284,7 +289,9 @@ private final Map<SimulatedNode, Integer> blockingCheckCounts = new HashMap<>();
 
     private static boolean isInTakeover(ReplicaState state, int rack) {
         Epoch epoch = state.descriptor().getEntry(rack).epoch();
-        return state.role() == Role.OWNER && (state.descriptor().isFenced(rack) || (!state.voting() && epoch.sequence() == 0 && epoch.isAbove(Epoch.GENESIS)));
+        return state.role() == Role.OWNER
+                && (state.descriptor().isFenced(rack)
+                        || (!state.voting() && epoch.sequence() == 0 && epoch.isAbove(Epoch.GENESIS)));
     }
 
     /** A joiner with a weight is rejected by a seed for which this is false. */

@@ -1,7 +1,5 @@
 package dev.tessaline.simulator.healing;
 
-import dev.tessaline.core.ring.Member;
-import java.util.stream.IntStream;
 import static dev.tessaline.simulator.healing.HealingScenario.DELAY;
 import static dev.tessaline.simulator.healing.HealingScenario.KEY;
 import static dev.tessaline.simulator.healing.HealingScenario.SETTINGS;
@@ -18,6 +16,7 @@ import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ownership.message.OwnershipRpc;
+import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenScheme;
@@ -27,6 +26,7 @@ import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -238,11 +238,14 @@ class SpareReplacementTest {
     @Test
     void nodeReturnsAfterAllItsWitnessesWereReplacedToo() {
         HealingScenario scenario = new HealingScenario(3);
-        List<SimulatedNode> spares = IntStream.range(0, Member.RACK_COUNT).mapToObj(scenario::addSpare).toList();
+        List<SimulatedNode> spares = IntStream.range(0, Member.RACK_COUNT)
+                .mapToObj(scenario::addSpare)
+                .toList();
         for (SimulatedNode founder : List.of(scenario.ownerA, scenario.ownerB, scenario.ownerC)) {
             founder.retire();
             scenario.awaitState(spares.get(founder.getRack()), NodeState.NORMAL);
         }
+        scenario.ownerA.losePower();
 
         scenario.ownerA.start();
 
