@@ -8,14 +8,17 @@ import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.StorageException;
+import dev.tessaline.server.storage.clone.BlobFileCheck;
 import dev.tessaline.server.storage.cold.ColdStore;
 import dev.tessaline.server.storage.cold.TableSalvage;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.LostRangesFile;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -77,6 +80,13 @@ class BadBlockTest {
         damageAndDetect(".blob", 0.3);
         assertThat(trySalvage(TOTAL_BYTES / 2)).isTrue();
         RangeSet firstRanges = assertOnlyLostRangesAreMissing();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory.resolve("records/tables"), "*.blob")) {
+            for (Path file : files) {
+                try (InputStream stream = Files.newInputStream(file)) {
+                    BlobFileCheck.verifyFile(stream, Files.size(file));
+                }
+            }
+        }
         records.removeIf(record -> firstRanges.contains(record.key().getToken()));
         try (var store = new TestStore(directory)) {
             store.engine.getInspection().acknowledge().run();

@@ -18,7 +18,7 @@ import java.util.zip.CRC32C;
  * footer: magic (4) | record count (8) | expirations (16) | checksum (4)
  * </pre>
  */
-final class BlobFileCheck {
+public final class BlobFileCheck {
     private static final int MAGIC_NUMBER = 0x248f37;
     private static final int VERSION = 1;
     private static final int LARGE_VALUES_FAMILY_ID = 2;
@@ -32,11 +32,14 @@ final class BlobFileCheck {
     private final byte[] buffer = new byte[BUFFER_BYTES];
     private long offset;
 
+    /** Whether a record without a key stands for several that a bad block has cost. */
+    private boolean hasFiller;
+
     private BlobFileCheck(InputStream stream) {
         input = new DataInputStream(stream);
     }
 
-    static void verifyFile(InputStream stream, long sizeBytes) throws IOException {
+    public static void verifyFile(InputStream stream, long sizeBytes) throws IOException {
         var check = new BlobFileCheck(stream);
         check.verifyHeader();
         long recordCount = 0;
@@ -63,6 +66,7 @@ final class BlobFileCheck {
     private void verifyRecord() throws IOException {
         ByteBuffer header = readFields(RECORD_HEADER_BYTES);
         check(hasChecksum(header, 3 * Long.BYTES), "record header");
+        hasFiller |= header.getLong(0) == 0;
         var checksum = new CRC32C();
         for (long remainingBytes = header.getLong(0) + header.getLong(Long.BYTES); remainingBytes > 0; ) {
             int length = (int) Math.min(remainingBytes, buffer.length);
@@ -79,7 +83,7 @@ final class BlobFileCheck {
         check(
                 hasChecksum(footer, FOOTER_BYTES - Integer.BYTES)
                         && footer.getInt() == MAGIC_NUMBER
-                        && footer.getLong() == recordCount,
+                        && (footer.getLong() == recordCount || hasFiller),
                 "footer");
     }
 

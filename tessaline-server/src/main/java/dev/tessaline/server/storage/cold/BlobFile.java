@@ -120,10 +120,9 @@ record BlobFile(Path path) {
         }
     }
 
-    /** RocksDB stores a masked CRC32C. */
     private static int computeChecksum(ByteBuffer bytes, int offset, int length) {
         var checksum = new CRC32C();
         checksum.update(bytes.slice(offset, length));
-        return Integer.rotateRight((int) checksum.getValue(), 15) + 0xa282ead8;
+        return RocksLogFile.maskChecksum(checksum);
     }
 }

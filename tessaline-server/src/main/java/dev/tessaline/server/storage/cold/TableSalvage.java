@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -43,6 +44,9 @@ public final class TableSalvage {
     private static final Pattern FILE_NAME_PATTERN = Pattern.compile("\\d+\\.(sst|blob)");
     private static final byte[] CHECKPOINT_KEY = {};
 
+    /** Spares later openings the work. A new report replaces the file, and so this line. */
+    private static final String SALVAGED_NOTE = "The readable records were kept.\n";
+
     private final DataDirectory directory;
     private final ColdOptions options;
     private final long maxCopyBytes;
@@ -68,6 +72,9 @@ public final class TableSalvage {
     private boolean salvageTables() throws IOException {
         String report = new String(Files.readAllBytes(directory.getDamageReportFile()), StandardCharsets.UTF_8)
                 .replace(directory.getRoot().toString(), "");
+        if (report.endsWith(SALVAGED_NOTE) && lostRangesFile.readRanges().isPresent()) {
+            return true;
+        }
         Matcher fileName = FILE_NAME_PATTERN.matcher(report);
         boolean namesFile = fileName.find();
         boolean inBlobFile = namesFile ? fileName.group(1).equals("blob") : report.matches("(?is).*blob.*");
@@ -90,7 +97,11 @@ public final class TableSalvage {
             }
         }
         // If nothing was found, an earlier opening may have done the work.
-        return lostRangesFile.readRanges().isPresent();
+        boolean salvaged = lostRangesFile.readRanges().isPresent();
+        if (salvaged) {
+            Files.writeString(directory.getDamageReportFile(), SALVAGED_NOTE, StandardOpenOption.APPEND);
+        }
+        return salvaged;
     }
 
     private void salvageBlobs(RocksDatabase tables, String glob) throws IOException {
