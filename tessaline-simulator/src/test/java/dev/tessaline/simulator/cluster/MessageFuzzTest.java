@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tessaline.core.healing.HealingSettings;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.Message;
@@ -75,6 +76,7 @@ class MessageFuzzTest {
     private static final int MUTATIONS_PER_MESSAGE = 4;
     private static final int ALWAYS_MUTATED_MESSAGE_COUNT = 40;
     private static final Duration STEP_DURATION = Duration.ofSeconds(3);
+    private static final HealingSettings HEALING = new HealingSettings(STEP_DURATION, STEP_DURATION, 1, 1);
     private static final List<Encodable> EXTREME_FIELDS = LongStream.of(
                     0, -1, Integer.MAX_VALUE, Long.MAX_VALUE, Long.MIN_VALUE)
             .boxed()
@@ -150,7 +152,10 @@ class MessageFuzzTest {
 
         FuzzRun(long seed) {
             upgraded = seed % 2 == 0;
-            cluster = new SimulatedCluster(seed, ClusterSettings.DEFAULT);
+            cluster = new SimulatedCluster(
+                    seed,
+                    ClusterSettings.DEFAULT.withProtocol(
+                            ClusterSettings.DEFAULT.protocol().withHealing(HEALING)));
             random = cluster.getSimulation().createRandom();
         }
 
@@ -189,6 +194,7 @@ class MessageFuzzTest {
             runStep(() -> cluster.getNode("a2").restartWithDisk(SimulatedDisk::wipe));
             runStep(() -> cluster.getNodes().getRunningMembers().forEach(this::requestRecovery));
             runStep(this::replaceNode);
+            runStep(this::healNode);
             runStep(() -> cluster.getNodes().getRunningMembers().forEach(this::requestLeave));
             cluster.runFor(Duration.ofSeconds(90));
             for (Packet packet : List.copyOf(lastPackets.values())) {
@@ -248,6 +254,15 @@ class MessageFuzzTest {
             spare.setReplacedName("c1");
             spare.start();
             cluster.runFor(STEP_DURATION.multipliedBy(2));
+        }
+
+        private void healNode() {
+            SimulatedNode spare = cluster.getNodes().addNode("b3");
+            spare.markSpare();
+            spare.start();
+            cluster.getNode("b2").crash();
+            cluster.runFor(STEP_DURATION.multipliedBy(7));
+            cluster.getNode("b2").start();
         }
 
         private void requestRecovery(SimulatedNode node) {
