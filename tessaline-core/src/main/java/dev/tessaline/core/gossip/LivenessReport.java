@@ -21,8 +21,11 @@ public record LivenessReport(
         boolean stopped,
         List<Accusation> accusations,
         @Nullable SlotReport slotReport) implements Encodable {
-    /** With this many accusations, the largest member and its report still fit one datagram. */
+    /** The most that earlier releases publish, for members without a healing record. */
     public static final int MAX_ACCUSATION_COUNT = 32;
+
+    /** With this many accusations, the largest member and its report still fit one datagram. */
+    public static final int MAX_PUBLISHED_ACCUSATION_COUNT = 28;
 
     public static final LivenessReport EMPTY = new LivenessReport(0, false, List.of());
 

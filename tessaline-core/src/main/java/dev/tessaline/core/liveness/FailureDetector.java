@@ -132,7 +132,7 @@ final class FailureDetector {
             if (monitor.isHeartbeatOverdue(nowNanos) && (heartbeatDue || !monitor.isSilent())) {
                 transport.send(Lane.DATAGRAM, monitor.getSubject().member().address(), createHeartbeat(true));
             }
-            if (monitor.isAccusing() && accusations.size() < LivenessReport.MAX_ACCUSATION_COUNT) {
+            if (monitor.isAccusing() && accusations.size() < LivenessReport.MAX_PUBLISHED_ACCUSATION_COUNT) {
                 accusations.add(monitor.getSubject().createAccusation());
             }
         }

@@ -9,6 +9,7 @@ import dev.tessaline.core.gossip.GossipMessages.Request;
 import dev.tessaline.core.gossip.GossipMessages.RootHash;
 import dev.tessaline.core.messaging.Message;
 import dev.tessaline.core.messaging.Transport;
+import dev.tessaline.core.ring.HealingRecord;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeId;
@@ -104,11 +105,12 @@ class ReconcilerTest {
                 2,
                 new NodeAddress("h".repeat(253), NodeAddress.MAX_PORT),
                 NodeState.NORMAL,
-                TOKENS,
+                TOKENS.inheritFrom(new NodeId(-1)),
                 -1,
                 -1,
-                -1);
-        List<Accusation> accusations = IntStream.range(0, LivenessReport.MAX_ACCUSATION_COUNT)
+                -1,
+                new HealingRecord(new NodeId(-1), 1 << 19, Integer.MAX_VALUE, 10_000, 1L << 34, true));
+        List<Accusation> accusations = IntStream.range(0, LivenessReport.MAX_PUBLISHED_ACCUSATION_COUNT)
                 .mapToObj(index -> new Accusation(new NodeId(index), accusedGeneration, accusedIncarnation))
                 .toList();
         GossipEntry entry = GossipEntry.of(member)

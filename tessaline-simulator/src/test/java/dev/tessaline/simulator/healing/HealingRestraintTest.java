@@ -9,16 +9,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.core.healing.HealingSettings;
+import dev.tessaline.core.healing.HealingStatus;
 import dev.tessaline.core.healing.HealingWait;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.TokenScheme;
+import dev.tessaline.simulator.cluster.MixedReleases;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.node.ClusterSettings;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -201,6 +204,61 @@ class HealingRestraintTest {
         scenario.assertNothingMoves(LONG_WAIT);
         assertThat(scenario.listWaitReasons()).containsExactly(HealingWait.CONCURRENCY_LIMIT);
         scenario.verifyFinalState();
+    }
+
+    @Test
+    void witnessConsentsForOneRackAtATime() {
+        HealingScenario scenario = new HealingScenario(
+                3, TokenScheme.GROUPED, new HealingSettings(Duration.ofSeconds(1), STOP_DELAY, 2, 3));
+        SimulatedNode secondSpare = scenario.addSpare(1);
+        // Only the witness in rack c gets the requests of this spare.
+        scenario.cutLink(scenario.addSpare(0), scenario.ownerB);
+        NetworkRule partition = scenario.cluster.partition(scenario.ownerA.getName());
+        scenario.assertNothingMoves(Duration.ofSeconds(20));
+        partition.remove();
+        scenario.cluster.runFor(Duration.ofSeconds(3));
+
+        scenario.ownerB.retire();
+
+        scenario.assertNothingMoves(Duration.ofSeconds(22));
+        scenario.awaitState(secondSpare, NodeState.NORMAL);
+    }
+
+    @Test
+    void spareWaitsForTheEndOfAnUpgrade() {
+        SimulatedCluster cluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
+        MixedReleases releases = MixedReleases.initializeCluster(cluster, 3, TokenScheme.GROUPED);
+        List<SimulatedNode> founders = cluster.getNodes().getActiveNodes();
+        SimulatedNode spare = cluster.getNodes().addNode("a2");
+        spare.markSpare();
+        spare.start();
+        cluster.runFor(Duration.ofSeconds(20));
+        assertThat(spare.isMember()).isFalse();
+        assertThat(cluster.getStatus("a2").joinWaitCause()).contains("finish the upgrade");
+
+        founders.forEach(releases::upgradeNode);
+
+        cluster.awaitSettled();
+        assertThat(spare.getMember().state()).isEqualTo(NodeState.SPARE);
+    }
+
+    @Test
+    void nodeIsNotExcludedDuringAnUpgrade() {
+        SimulatedCluster cluster = new SimulatedCluster(
+                1,
+                ClusterSettings.DEFAULT.withProtocol(ClusterSettings.DEFAULT
+                        .protocol()
+                        .withHealing(new HealingSettings(Duration.ofSeconds(1), STOP_DELAY, 2, 3))));
+        MixedReleases releases = MixedReleases.initializeCluster(cluster, 4, TokenScheme.GROUPED);
+        cluster.getNode("a1").retire();
+        cluster.getNodes().getActiveNodes().forEach(releases::upgradeNode);
+        cluster.getNodes().getActiveNodes().forEach(node -> HealingScenario.reportDiskUsage(node, 1));
+
+        cluster.runFor(Duration.ofMinutes(1));
+
+        assertThat(cluster.getNode("a2").getNode().getHealing().getStatus().outages())
+                .extracting(HealingStatus.Outage::reason)
+                .containsExactly(HealingWait.FEATURE_LEVEL);
     }
 
     @Test

@@ -18,6 +18,7 @@ import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ownership.message.OwnershipRpc;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.NodeTokens;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.store.Key;
@@ -134,6 +135,34 @@ class SpareReplacementTest {
             }
         }
         return node::start;
+    }
+
+    @Test
+    void concurrentRestartDoesNotUndoTheExclusion() {
+        HealingScenario scenario = new HealingScenario(3);
+        SimulatedNode spare = scenario.addSpare(0);
+        SimulatedNode node = scenario.ownerA;
+        node.crash();
+        scenario.awaitState(spare, NodeState.JOINING);
+        scenario.cluster.runFor(Duration.ofMillis(2900));
+        // The exclusion names the old generation, and spreads only after the others have seen the new one.
+        NetworkRule gossipBlock = scenario.cluster
+                .getNetwork()
+                .drop(packet -> packet.involvesHost(spare.getHost()) && packet.lane() == Lane.DATAGRAM);
+        scenario.cluster.runUntil("the exclusion", () -> getState(spare, node) == NodeState.OUT);
+        node.start();
+        scenario.awaitState(node, NodeState.NORMAL);
+        scenario.cluster.runFor(Duration.ofMillis(500));
+        NetworkRule partition = scenario.cluster.partition(node.getName());
+
+        gossipBlock.remove();
+        scenario.cluster.runFor(Duration.ofSeconds(3));
+
+        assertThat(getState(spare, node)).isEqualTo(NodeState.OUT);
+        assertThat(getState(scenario.ownerC, node)).isEqualTo(NodeState.OUT);
+        partition.remove();
+        scenario.verifyFinalState();
+        assertThat(node.getMember().state()).isEqualTo(NodeState.SPARE);
     }
 
     @Test
@@ -317,6 +346,23 @@ class SpareReplacementTest {
 
         scenario.verifyFinalState();
         assertThat(spare.getMember().state()).isEqualTo(NodeState.NORMAL);
+    }
+
+    @Test
+    void largeClusterHealsTwoNodesOfOneRackAtOnce() {
+        HealingScenario scenario = new HealingScenario(126);
+        List<SimulatedNode> spares = List.of(scenario.addSpare(0), scenario.addSpare(0));
+        List<SimulatedNode> nodes = List.of(scenario.cluster.getNode("a7"), scenario.cluster.getNode("a8"));
+        List<NodeTokens> expectedTokens =
+                nodes.stream().map(node -> node.getMember().tokens()).toList();
+
+        nodes.forEach(SimulatedNode::retire);
+        scenario.cluster.awaitSettled();
+
+        assertThat(spares.stream().map(spare -> spare.getMember().tokens()))
+                .containsExactlyInAnyOrderElementsOf(expectedTokens);
+        assertThat(scenario.cluster.getNodes().sumCounter("ownership_events", "event", "handoff_started"))
+                .isZero();
     }
 
     @Test
