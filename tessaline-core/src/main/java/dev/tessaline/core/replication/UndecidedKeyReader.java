@@ -17,10 +17,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the keys of a scan page that their headers do not decide, in key order and within the limits of the scan's call. The
- * reads share its room for values, and those that need more get it one at a time. Confined to one data loop.
+ * reads share its room for values, which grows for as many as fit in {@link #MAX_SHARED_BYTES}, or for a single larger one. Confined to one data loop.
  */
 final class UndecidedKeyReader {
-    private static final int MAX_CONCURRENT_READS = 32;
+    private static final int MAX_CONCURRENT_READS = 256;
+    private static final int MAX_SHARED_BYTES = 1 << 20;
+
     /** No further token is started after this part of the remaining time, so a slow page ends early instead of timing out. */
     private static final int START_TIME_DIVISOR = 4;
 
@@ -33,9 +35,12 @@ final class UndecidedKeyReader {
     private final Queue<Key> unreadKeys = new PriorityQueue<>();
     private final List<Key> presentKeys = new ArrayList<>();
     private final Set<Key> hashKeys = new HashSet<>();
-    /** The reads that need more than their share. Only the first one holds or awaits a reservation. */
-    private final Queue<Read> largeReads = new ArrayDeque<>();
+    /** The reads that need more than their share, and do not have it yet. */
+    private final Queue<Read> waitingReads = new ArrayDeque<>();
 
+    private final int shareBytes;
+    private long grantedBytes;
+    private boolean reserving;
     private long firstToken;
     private long lastScannedToken;
     private long lastStartedToken;
@@ -54,6 +59,7 @@ final class UndecidedKeyReader {
         this.scanCall = scanCall;
         this.timeNanos = timeNanos;
         this.callback = callback;
+        shareBytes = Math.ceilDiv(scanCall.getMaxReadBytes(), MAX_CONCURRENT_READS);
         long nowNanos = timeNanos.getAsLong();
         this.lastStartNanos = nowNanos + (scanCall.getDeadlineNanos() - nowNanos) / START_TIME_DIVISOR;
     }
@@ -87,14 +93,48 @@ final class UndecidedKeyReader {
         return !unreadKeys.isEmpty() && (unreadKeys.element().getToken() == lastStartedToken || !isLate());
     }
 
+    /** Lets the waiting reads continue in order, as far as the room of the call allows. */
+    private void grantRoom() {
+        while (!reserving && !waitingReads.isEmpty()) {
+            Read read = waitingReads.element();
+            long neededBytes = grantedBytes + read.maxReadBytes;
+            if (isLate() && read.key.getToken() > firstToken) {
+                // Large values take turns, so this one is left to the next page.
+                waitingReads.remove().resume(new RequestException(RequestException.Kind.OVERLOADED));
+            } else if (neededBytes <= scanCall.getMaxReadBytes()) {
+                read.heldBytes = read.maxReadBytes;
+                grantedBytes = neededBytes;
+                waitingReads.remove().resume(null);
+            } else if (grantedBytes == 0) {
+                growRoom(read.maxReadBytes);
+            } else if (neededBytes <= MAX_SHARED_BYTES) {
+                growRoom((int) Math.min(2 * neededBytes, MAX_SHARED_BYTES));
+            } else {
+                return;
+            }
+        }
+    }
+
+    private void growRoom(int roomBytes) {
+        reserving = true;
+        scanCall.reserveReadBytes(roomBytes, failure -> {
+            reserving = false;
+            if (failure != null && !waitingReads.isEmpty()) {
+                waitingReads.remove().resume(failure);
+            }
+            grantRoom();
+        });
+    }
+
     private boolean isLate() {
         return timeNanos.getAsLong() - lastStartNanos >= 0;
     }
 
     private final class Read implements ClientCall<@Nullable VersionedValue> {
         private final Key key;
-        private int maxReadBytes = Math.ceilDiv(scanCall.getMaxReadBytes(), MAX_CONCURRENT_READS);
-        private Runnable reservation = () -> {};
+        private int maxReadBytes = shareBytes;
+        private int heldBytes;
+        private Completion onGranted = _ -> {};
 
         Read(Key key) {
             this.key = key;
@@ -112,21 +152,11 @@ final class UndecidedKeyReader {
 
         @Override
         public void reserveReadBytes(int valueBytes, Completion completion) {
+            releaseRoom();
             maxReadBytes = valueBytes;
-            reservation = () -> {
-                if (isLate() && key.getToken() > firstToken) {
-                    // Large values are read one at a time, so this one is left to the next page.
-                    loop.execute(() -> completion.onComplete(new RequestException(RequestException.Kind.OVERLOADED)));
-                } else {
-                    scanCall.reserveReadBytes(valueBytes, completion);
-                }
-            };
-            if (!largeReads.contains(this)) {
-                largeReads.add(this);
-            }
-            if (equals(largeReads.element())) {
-                reservation.run();
-            }
+            onGranted = completion;
+            waitingReads.add(this);
+            grantRoom();
         }
 
         @Override
@@ -153,10 +183,20 @@ final class UndecidedKeyReader {
             finishRead();
         }
 
+        private void resume(@Nullable Exception failure) {
+            Completion completion = onGranted;
+            loop.execute(() -> completion.onComplete(failure));
+        }
+
+        private void releaseRoom() {
+            grantedBytes -= heldBytes;
+            heldBytes = 0;
+        }
+
         private void finishRead() {
-            if (largeReads.remove(this) && !largeReads.isEmpty()) {
-                largeReads.element().reservation.run();
-            }
+            releaseRoom();
+            waitingReads.remove(this);
+            grantRoom();
             pendingReadCount--;
             startReads();
         }

@@ -223,7 +223,7 @@ class CoordinatorTest extends CoordinatorFixture {
     @Test
     void scanReadsLargeUndecidedValuesOneAtATimeAndEndsSlowPagesEarly() {
         third.host.crash();
-        List<Key> keys = plantKeys(200, "key", "x".repeat(5000), List.of(first));
+        List<Key> keys = plantKeys(80, "key", "x".repeat(600_000), List.of(first));
         second.host.getDisk().setLatency(Duration.ofMillis(10));
 
         List<List<Key>> pages = scanPages(2000);

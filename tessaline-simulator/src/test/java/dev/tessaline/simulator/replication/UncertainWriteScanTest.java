@@ -16,6 +16,7 @@ import dev.tessaline.simulator.replication.StaticCluster.TestNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -85,6 +86,29 @@ class UncertainWriteScanTest extends CoordinatorFixture {
         }
 
         assertThat(listedKeys).containsExactlyInAnyOrderElementsOf(keys);
+    }
+
+    @Test
+    void aPageReplacesItsExpiredValuesTogether() {
+        List<Key> keys = createKeys(200);
+        long expiresAtMillis = cluster.simulation.getTrueTimeMillis() + 5000;
+        keys.stream()
+                .map(key -> first.set(key, "x".repeat(500), expiresAtMillis))
+                .toList()
+                .forEach(cluster::awaitResult);
+        cluster.simulation.runFor(Duration.ofSeconds(6));
+
+        var page = third.<ScanPage>startRequest(call -> third.coordinator.scan(TokenRange.ALL, 250, call));
+
+        // One sync per key would take 200 ms.
+        assertThat(cluster.awaitCompletion(page)).isLessThan(Duration.ofMillis(100));
+        assertThat(page.join().isLast(TokenRange.ALL)).isTrue();
+        assertThat(page.join().keys()).isEmpty();
+        assertThat(keys)
+                .allMatch(key -> Stream.of(first, second, third)
+                                .filter(node -> node.getStoredRecord(key).isTombstone())
+                                .count()
+                        >= 2);
     }
 
     private List<Key> scanWithout(TestNode node) {
