@@ -13,10 +13,20 @@ import org.rocksdb.Holder;
 
 /** Reads single records of the cold store through its cache. Thread-safe. */
 public final class ColdReader {
+    /** A failed lookup in RocksDB's memory wastes about as much CPU time as a successful one saves. */
+    private static final int MAX_FAILURE_EXCESS = 16;
+
+    private static final int SKIPS_PER_RETRY = 15;
+
     private final RocksDatabase database;
     private final RecordCache cache;
     private final TokenFilter tokenFilter;
     private final VersionSummary versions;
+
+    /** By how many the recent failures of {@link #tryReadRow} exceed its successes. Updates race, which only changes the speed. */
+    private int failureExcess;
+
+    private int skipCount;
 
     ColdReader(RocksDatabase database, RecordCache cache, TokenFilter tokenFilter, VersionSummary versions) {
         this.versions = versions;
@@ -51,7 +61,12 @@ public final class ColdReader {
             return true;
         }
         // The block cache holds few rows, so RocksDB is asked mainly in the hope that its filters exclude the key.
+        if (failureExcess >= MAX_FAILURE_EXCESS && skipCount++ < SKIPS_PER_RETRY) {
+            return false;
+        }
+        skipCount = 0;
         Lookup<byte[]> lookup = tryReadRow(key);
+        failureExcess = Math.clamp(failureExcess + (lookup == null ? 1L : -1L), 0, MAX_FAILURE_EXCESS);
         return lookup != null && tryDecodeRow(key, lookup.result(), record, maxValueBytes, generation);
     }
 
