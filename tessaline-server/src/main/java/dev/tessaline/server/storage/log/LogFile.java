@@ -98,8 +98,11 @@ public final class LogFile implements Closeable {
                 alignUp(end, end > sizeBytes && length < MAX_PADDED_BYTES ? GROWTH_BYTES : BLOCK_BYTES), maxEnd);
         blocks.asSlice(length, alignedEnd - end).fill((byte) 0);
         ByteBuffer buffer = blocks.asSlice(0, alignedEnd - offset).asByteBuffer();
-        // This write could extend a truncated file again, and leave a hole that only the scrub would find.
-        checkSize();
+        // This write could give a truncated file its size again, and leave a hole that only the scrub would find.
+        // Other writes omit the check, after which Linux updates the inode's times at once. See journal/commit-cost.md.
+        if (alignedEnd >= sizeBytes) {
+            checkSize();
+        }
         try {
             while (buffer.hasRemaining()) {
                 channel.write(buffer, offset + buffer.position());
@@ -132,6 +135,9 @@ public final class LogFile implements Closeable {
     }
 
     synchronized void truncate(long newSizeBytes) throws IOException {
+        if (newSizeBytes > 0) {
+            checkSize();
+        }
         sizeBytes = newSizeBytes;
         channel.truncate(newSizeBytes);
     }
