@@ -25,6 +25,7 @@
         <include>alerts.yml</include>
         <include>dashboard.json</include>
         <include>tessaline.*</include>
+        <include>tessaline-proxy.service</include>
       </includes>
     </fileSet>
     <fileSet>

@@ -15,6 +15,9 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -95,6 +98,23 @@ class ProxyIT {
             session.checkAcknowledgedKeys();
         }
         assertThat(proxy.readPeakResidentBytes()).isLessThan(256_000_000);
+    }
+
+    @Test
+    void statusAndTopSeeItsLoad() throws Exception {
+        String host = formatHostFlag(cluster.getNode(0));
+        try (StockClient client = new JedisClient(proxy.getAddress(), StockClient.Mode.PLAIN);
+                ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            Future<ProgramResult> top = executor.submit(() -> runTessaline("top", host));
+            while (!top.isDone()) {
+                assertThat(client.get("hot")).isNull();
+            }
+
+            assertThat(top.get().assertSuccess()).containsPattern("100(\\.0)?% +\\d+ +\"hot\"");
+        }
+        assertThat(runTessaline("status", host).output())
+                .containsPattern("Requests: +[1-9]")
+                .containsPattern("Proxies:\\nNAME.*\\n(.*\\n)*%s +r1 +\\S+ +[1-9]".formatted(proxy.getName()));
     }
 
     @Test

@@ -110,6 +110,35 @@ class SystemdUnitIT {
     }
 
     @Test
+    void theProxyStartsWithoutItsClusterAndExitsCleanlyOnTheStopSignal() throws Exception {
+        unit.load(new StringReader(
+                readWithRelocatedPaths(root.resolve("opt/tessaline/packaging/tessaline-proxy.service"))));
+        NodeAddress proxyAddress = new LoopbackHosts(0).createHost(1).address();
+        Files.writeString(
+                configFile.resolveSibling("proxy.conf"),
+                "port = %d%nseeds = %s%n".formatted(proxyAddress.port(), address));
+        Process service = new ProcessBuilder(createStartCommand())
+                .redirectErrorStream(true)
+                .redirectOutput(root.resolve("proxy.log").toFile())
+                .start();
+        try {
+            Polling.waitUntil(
+                    "the proxy answers",
+                    TIMEOUT,
+                    () -> NodeHttp.fetchBody(proxyAddress, "/metrics").isPresent());
+            assertThat(NodeHttp.isReady(proxyAddress)).isFalse();
+
+            service.destroy();
+
+            assertThat(service.waitFor(Long.parseLong(unit.getProperty("TimeoutStopSec")), TimeUnit.SECONDS))
+                    .isTrue();
+            assertThat(service.exitValue()).isZero();
+        } finally {
+            service.destroyForcibly();
+        }
+    }
+
+    @Test
     void anInvalidSettingPreventsARestartLoop() throws Exception {
         Files.writeString(configFile, "memroy = 2g\n", StandardOpenOption.APPEND);
         runProgram(createStartCommand().toArray())

@@ -25,6 +25,9 @@ public enum Measure {
     /** The typical round trip to the node's fastest peer. */
     ROUND_TRIP_MICROS(13),
     OVERLOAD_REFUSAL_COUNT(14),
+    /** The proxies that follow the node's view. */
+    PROXY_COUNT(30),
+
     /** The share of the ring that {@link #KEY_COUNT} covers. */
     COUNTED_RING_BILLIONTHS(15),
     /** The completed share of the node's join, leave or catch-up. */

@@ -40,7 +40,6 @@ public final class Node {
     private final NodeLifecycle lifecycle;
     private final NodeAdmin admin;
     private final HealthMonitor healthMonitor;
-    private final ProxyService proxies;
 
     public Node(
             NodeSettings settings,
@@ -69,12 +68,8 @@ public final class Node {
                 callback -> getAdmin().getStatus(callback));
         admin = new NodeAdmin(context, lifecycle, services);
         healthMonitor = new HealthMonitor(context, services, admin, control.store());
-        proxies = new ProxyService(
-                control.environment(),
-                rpc,
-                localProcess,
-                services.getMembership(),
-                new ProxyService.Source(
+        services.getProxies()
+                .setSource(new ProxyService.Source(
                         () -> lifecycle.isStarted() ? lifecycle.getCluster() : null,
                         settings.protocol().replication().maxEventTimeLead(),
                         healthMonitor::getClusterKeyCount));
@@ -123,7 +118,7 @@ public final class Node {
     }
 
     public ProxyService getProxyService() {
-        return proxies;
+        return services.getProxies();
     }
 
     public NodeAdmin getAdmin() {

@@ -22,9 +22,11 @@ import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.FollowerClock;
 import dev.tessaline.core.update.KeyUpdateCodec;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,7 @@ public final class Proxy {
     private final Environment environment;
     private final List<Loop> dataLoops;
     private final Listener listener;
+    private final Rpc rpc;
     private final LocalHealth health;
     private final RequestHealth requestHealth = new RequestHealth();
     private final ProxyView view = new ProxyView();
@@ -57,6 +60,9 @@ public final class Proxy {
 
         /** The settings do not fit the cluster, so the process must end. */
         void onRejection(String message);
+
+        /** Counts the requests per key for {@code duration}, and passes the encoded rates to {@code onRates} on the control loop. */
+        void measureKeyRates(Duration duration, Consumer<byte[]> onRates);
     }
 
     public Proxy(
@@ -68,7 +74,7 @@ public final class Proxy {
         this.dataLoops = dataLoops;
         this.listener = listener;
         this.health = new LocalHealth(settings.name());
-        Rpc rpc = new Rpc(environment, control.transport, control.dispatcher);
+        this.rpc = new Rpc(environment, control.transport, control.dispatcher);
         this.follower = new ViewFollower(environment, rpc, view, settings.seeds(), new ViewListener());
         this.clock = new FollowerClock(environment, rpc, view);
     }
@@ -185,6 +191,16 @@ public final class Proxy {
             if (levelNumber > localProcess.getFeatureLevel().getNumber()
                     && levelNumber <= localProcess.getSupportedLevel().getNumber()) {
                 localProcess.setFeatureLevel(FeatureLevel.fromNumber(levelNumber));
+            }
+            for (ProxyMessages.Measurement measurement : reply.measurements()) {
+                listener.measureKeyRates(
+                        Duration.ofMillis(measurement.durationMillis()),
+                        rates -> rpc.call(
+                                ProxyMessages.REPORT_KEY_RATES,
+                                source,
+                                new ProxyMessages.KeyRateReport(measurement.id(), rates),
+                                Duration.ZERO,
+                                (_, _) -> {}));
             }
             if (first) {
                 startProblem = "waiting for the time of two racks";

@@ -2,14 +2,18 @@ package dev.tessaline.core.proxy;
 
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.RpcMethod;
+import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.ring.ClusterIdentity;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.SlotReport;
+import dev.tessaline.core.wire.Empty;
 import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,9 +26,66 @@ public final class ProxyMessages {
     static final RpcMethod<ViewRequest, ViewReply> GET_VIEW =
             new RpcMethod<>(180, Lane.CONTROL, ViewRequest::decode, ViewReply::decode);
 
+    /** Answers the {@link Measurement} of a view. */
+    static final RpcMethod<KeyRateReport, Empty> REPORT_KEY_RATES =
+            new RpcMethod<>(182, Lane.CONTROL, KeyRateReport::decode, Empty::decode);
+
+    /** Asks a member, for the status, which proxies follow it. */
+    public static final RpcMethod<Empty, ProxyList> LIST_PROXIES =
+            new RpcMethod<>(183, Lane.CONTROL, Empty::decode, ProxyList::decode);
+
     static final Duration MAX_POLL_DURATION = Duration.ofSeconds(1);
 
     private ProxyMessages() {}
+
+    /** The proxies that follow one node. */
+    public record ProxyList(List<ProxyReport> reports) implements Encodable {
+        /** Returns each proxy of {@code lists} once, in the order of the names. */
+        public static List<ProxyReport> mergeLists(Collection<ProxyList> lists) {
+            Set<Long> processIds = new HashSet<>();
+            return lists.stream()
+                    .flatMap(list -> list.reports.stream())
+                    .filter(report -> processIds.add(report.processId()))
+                    .sorted(Comparator.comparing(ProxyReport::name))
+                    .toList();
+        }
+
+        static ProxyList decode(WireReader reader) {
+            return new ProxyList(reader.readList(ProxyReport::decode));
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            writer.writeList(reports);
+        }
+    }
+
+    /** Asks a proxy to count the requests per key for {@code durationMillis}. */
+    record Measurement(long id, int durationMillis) implements Encodable {
+        static Measurement decode(WireReader reader) {
+            return new Measurement(reader.readLong(), reader.readVarInt());
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            writer.writeLong(id);
+            writer.writeVarInt(durationMillis);
+        }
+    }
+
+    /** The core does not interpret {@code rates}. */
+    @SuppressWarnings("ArrayRecordComponent") // Reports are never compared.
+    record KeyRateReport(long measurementId, byte[] rates) implements Encodable {
+        static KeyRateReport decode(WireReader reader) {
+            return new KeyRateReport(reader.readLong(), reader.readBytes());
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            writer.writeLong(measurementId);
+            writer.writeBytes(rates);
+        }
+    }
 
     /** Has the digests of the last {@link ViewReply} that the proxy has applied, from any node. */
     record ViewRequest(long memberDigest, long livenessDigest, ProxyReport report) implements Encodable {
@@ -48,7 +109,7 @@ public final class ProxyMessages {
             return new ClusterDescription(
                     ClusterIdentity.decode(reader),
                     reader.readByte(),
-                    Duration.ofMillis(reader.readVarLong()),
+                    Duration.ofMillis(Math.clamp(reader.readVarLong(), 0, EventTimeWrite.MAX_EVENT_TIME_MILLIS)),
                     reader.readVarLong());
         }
 
@@ -91,7 +152,7 @@ public final class ProxyMessages {
      * A node's view of its cluster.
      *
      * @param members empty if the request had {@code memberDigest}
-     * @param measurementDuration if positive, the time for which the proxy is asked to measure its key rates
+     * @param measurements those that have begun since the previous reply
      */
     record ViewReply(
             ClusterDescription cluster,
@@ -99,7 +160,7 @@ public final class ProxyMessages {
             List<Member> members,
             long livenessDigest,
             Liveness liveness,
-            Duration measurementDuration)
+            List<Measurement> measurements)
             implements Encodable {
         static ViewReply decode(WireReader reader) {
             return new ViewReply(
@@ -108,7 +169,7 @@ public final class ProxyMessages {
                     reader.readList(Member::decode),
                     reader.readLong(),
                     Liveness.decode(reader),
-                    Duration.ofMillis(reader.readVarInt()));
+                    reader.readList(Measurement::decode));
         }
 
         @Override
@@ -118,7 +179,7 @@ public final class ProxyMessages {
             writer.writeList(members);
             writer.writeLong(livenessDigest);
             liveness.encode(writer);
-            writer.writeVarInt((int) measurementDuration.toMillis());
+            writer.writeList(measurements);
         }
     }
 }

@@ -19,6 +19,10 @@ public record ProxyReport(long processId, String name, String rackName, int supp
         if (!rackName.isEmpty()) {
             Member.checkName("rackName", rackName);
         }
+        // The text reaches the terminal of an operator.
+        if (health.toString().chars().anyMatch(Character::isISOControl)) {
+            throw new IllegalArgumentException("health must have no control character");
+        }
     }
 
     static ProxyReport decode(WireReader reader) {

@@ -15,7 +15,11 @@ import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.SlotReport;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.wire.Encodable;
+import dev.tessaline.core.wire.WireReader;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,17 +38,22 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProxyService {
     /** A proxy that exceeds this count is still answered, but not remembered. */
-    private static final int MAX_FOLLOWER_COUNT = 20_000;
+    private static final int MAX_FOLLOWER_COUNT = 8000;
 
     private static final int MAX_REPORT_BYTES = 2048;
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+    private static final int MAX_KEY_RATE_BYTES = 64 << 10;
+    private static final Duration KEY_RATE_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration RETENTION = Duration.ofSeconds(5);
 
     private final Environment environment;
     private final LocalProcess localProcess;
     private final MembershipService membership;
-    private final Source source;
+
     private final Map<Long, Follower> followers = new LinkedHashMap<>();
+    private final Map<Long, PendingMeasurement> measurements = new HashMap<>();
+    private Source source = new Source(() -> null, Duration.ZERO, () -> 0);
+    private long nextMeasurementId;
     private List<Member> members = List.of();
     private long memberDigest;
     private Liveness liveness = Liveness.ALL_UP;
@@ -63,6 +72,7 @@ public final class ProxyService {
     private static final class Follower {
         private final ViewRequest request;
         private final long arrivalNanos;
+        private final List<ProxyMessages.Measurement> unsentMeasurements = new ArrayList<>();
         private @Nullable Consumer<ViewReply> pendingReply;
 
         Follower(ViewRequest request, long arrivalNanos, Consumer<ViewReply> reply) {
@@ -72,13 +82,16 @@ public final class ProxyService {
         }
     }
 
-    public ProxyService(
-            Environment environment, Rpc rpc, LocalProcess localProcess, MembershipService membership, Source source) {
+    private record PendingMeasurement(Set<Long> awaitedProcessIds, Consumer<WireReader> onRates, Runnable onComplete) {}
+
+    public ProxyService(Environment environment, Rpc rpc, LocalProcess localProcess, MembershipService membership) {
         this.environment = environment;
         this.localProcess = localProcess;
         this.membership = membership;
-        this.source = source;
+
         rpc.register(ProxyMessages.GET_VIEW, this::servePoll);
+        rpc.register(ProxyMessages.REPORT_KEY_RATES, (sender, report, _) -> handleKeyRates(sender, report));
+        rpc.register(ProxyMessages.LIST_PROXIES, (_, _, reply) -> reply.accept(listProxies()));
         membership.addListener(() -> {
             if (ticking) {
                 answerDuePolls();
@@ -86,11 +99,65 @@ public final class ProxyService {
         });
     }
 
+    public void setSource(Source newSource) {
+        source = newSource;
+    }
+
     /** Returns the last report of each proxy that has followed this node in the last seconds. */
-    public List<ProxyReport> listProxies() {
-        return followers.values().stream()
+    public ProxyMessages.ProxyList listProxies() {
+        return new ProxyMessages.ProxyList(followers.values().stream()
                 .map(follower -> follower.request.report())
-                .toList();
+                .toList());
+    }
+
+    public int getProxyCount() {
+        return followers.size();
+    }
+
+    /** Returns the number of the highest feature level that this node and the proxies that follow it all support. */
+    public int getSupportedLevelNumber() {
+        return followers.values().stream()
+                .mapToInt(follower -> follower.request.report().supportedLevelNumber())
+                .reduce(localProcess.getSupportedLevel().getNumber(), Math::min);
+    }
+
+    /**
+     * Asks the proxies that follow this node for their key rates during {@code duration}. It passes each result to {@code
+     * onRates}, and runs {@code onComplete} after the last or a timeout.
+     */
+    public void measureKeyRates(Duration duration, Consumer<WireReader> onRates, Runnable onComplete) {
+        if (followers.isEmpty()) {
+            onComplete.run();
+            return;
+        }
+        var measurement = new ProxyMessages.Measurement(
+                localProcess.getProcessId() + nextMeasurementId++, (int) duration.toMillis());
+        measurements.put(
+                measurement.id(), new PendingMeasurement(new HashSet<>(followers.keySet()), onRates, onComplete));
+        environment.loop().schedule(duration.plus(KEY_RATE_TIMEOUT), () -> finishMeasurement(measurement.id()));
+        for (Follower follower : followers.values()) {
+            follower.unsentMeasurements.add(measurement);
+            answerPoll(follower);
+        }
+    }
+
+    private void handleKeyRates(Sender sender, ProxyMessages.KeyRateReport report) {
+        PendingMeasurement pending = measurements.get(report.measurementId());
+        if (pending != null
+                && report.rates().length <= MAX_KEY_RATE_BYTES
+                && pending.awaitedProcessIds.remove(sender.getStamp().processId())) {
+            pending.onRates.accept(new WireReader(report.rates()));
+            if (pending.awaitedProcessIds.isEmpty()) {
+                finishMeasurement(report.measurementId());
+            }
+        }
+    }
+
+    private void finishMeasurement(long id) {
+        PendingMeasurement pending = measurements.remove(id);
+        if (pending != null) {
+            pending.onComplete.run();
+        }
     }
 
     private void servePoll(Sender sender, ViewRequest request, Consumer<ViewReply> reply) {
@@ -107,10 +174,11 @@ public final class ProxyService {
         var follower = new Follower(request, environment.clock().getTimeNanos(), reply);
         long processId = sender.getStamp().processId();
         boolean remembered = followers.size() < MAX_FOLLOWER_COUNT || followers.containsKey(processId);
-        if (remembered) {
-            followers.put(processId, follower);
+        Follower previous = remembered ? followers.put(processId, follower) : null;
+        if (previous != null) {
+            follower.unsentMeasurements.addAll(previous.unsentMeasurements);
         }
-        if (!remembered || isOutdated(request)) {
+        if (!remembered || isOutdated(request) || !follower.unsentMeasurements.isEmpty()) {
             answerPoll(follower);
         }
     }
@@ -158,7 +226,8 @@ public final class ProxyService {
                 follower.request.memberDigest() == memberDigest ? List.of() : members,
                 livenessDigest,
                 liveness,
-                Duration.ZERO));
+                List.copyOf(follower.unsentMeasurements)));
+        follower.unsentMeasurements.clear();
     }
 
     @SuppressWarnings("ReferenceEquality") // The list is one instance until a member changes.
@@ -174,7 +243,8 @@ public final class ProxyService {
             if (member.state().isDeparted()) {
                 continue;
             }
-            if (membership.isReportedDown(member.id())) {
+            // A node is never DOWN in its own view.
+            if (membership.isReportedDown(member.id()) || membership.hasAnnouncedStop(member.id())) {
                 downIds.add(member.id());
             } else if (report != null && !report.equals(SlotReport.SERVING)) {
                 slotReports.put(member.id(), report);

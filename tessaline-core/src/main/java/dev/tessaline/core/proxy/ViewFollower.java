@@ -6,9 +6,11 @@ import dev.tessaline.core.proxy.ProxyMessages.ViewRequest;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.runtime.Environment;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -116,6 +118,7 @@ final class ViewFollower {
         // All proxies share the seeds, so they spread over the members.
         boolean keepsSource = !seed
                 && view.isUp(sourceId)
+                && !isLeaving(sourceId)
                 && !reply.liveness().isolated()
                 && 2L * reply.liveness().downIds().size() <= presentCount
                 && environment.clock().getTimeNanos() - sourceStartNanos < MAX_SOURCE_AGE.toNanos();
@@ -123,6 +126,10 @@ final class ViewFollower {
                 .loop()
                 .schedule(
                         MIN_POLL_INTERVAL, keepsSource ? () -> pollSource(source, false) : () -> changeSource(source));
+    }
+
+    private boolean isLeaving(NodeId id) {
+        return Objects.requireNonNull(view.getMember(id)).state() == NodeState.LEAVING;
     }
 
     private void handleFailure(NodeAddress source) {

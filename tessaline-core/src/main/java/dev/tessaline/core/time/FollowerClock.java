@@ -147,10 +147,15 @@ public final class FollowerClock extends PolledClock {
             return new TimeEstimate(OptionalLong.empty(), TimeBounds.findMedian(racks), 0);
         }
         TimeBounds possible = TimeBounds.findMedian(agreeing);
-        OptionalLong lastMicros = getLastEstimate().offsetMicros();
-        // A request often waits for a connection, so the lower bound, which the reply gives, is the closer one.
-        long offsetMicros = possible.clampValue(lastMicros.orElseGet(() ->
-                agreeing.stream().mapToLong(TimeBounds::earliestMicros).max().orElseThrow()));
+        TimeBounds last = getLastEstimate().bounds();
+        // A request often waits for a connection, so after a step the lower bound, which the reply gives, is closer.
+        long offsetMicros = possible.clampValue(
+                last.isExact() && last.getDistanceMicros(possible) <= TimeEstimate.MAX_ROUTINE_STEP_MICROS
+                        ? last.earliestMicros()
+                        : agreeing.stream()
+                                .mapToLong(TimeBounds::earliestMicros)
+                                .max()
+                                .orElseThrow());
         return new TimeEstimate(OptionalLong.of(offsetMicros), TimeBounds.ofExact(offsetMicros), 0);
     }
 

@@ -13,6 +13,7 @@ import dev.tessaline.core.node.status.Load;
 import dev.tessaline.core.node.status.MoveProgress;
 import dev.tessaline.core.node.status.ProblemFinder;
 import dev.tessaline.core.ownership.status.MoveStatus;
+import dev.tessaline.core.proxy.ProxyReport;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param healing null before the node is a member, and from a release before 0.7.0
  * @param moves the most urgent moves: blocked ones first, then the oldest
  * @param blankNodes the nodes that a node without a cluster has found, itself included; empty once it knows its cluster
+ * @param proxies null in the status of a release before 0.7.0
  */
 public record StatusDocument(
         String name,
@@ -53,7 +55,8 @@ public record StatusDocument(
         List<ProblemRow> problems,
         List<NodeRow> nodes,
         List<MoveRow> moves,
-        List<BlankNodeRow> blankNodes) {
+        List<BlankNodeRow> blankNodes,
+        @Nullable List<ProxyRow> proxies) {
     private static final int MAX_MOVE_ROW_COUNT = 100;
 
     /** The failure detector's verdict. */
@@ -150,6 +153,17 @@ public record StatusDocument(
         }
     }
 
+    /** A proxy that has followed a member in the last seconds. */
+    public record ProxyRow(String name, @Nullable String rack, String release, Load load) {
+        static ProxyRow of(ProxyReport proxy) {
+            return new ProxyRow(
+                    proxy.name(),
+                    proxy.rackName().isEmpty() ? null : proxy.rackName(),
+                    proxy.health().release(),
+                    Load.ofProxy(proxy));
+        }
+    }
+
     /** A running node that belongs to no cluster. */
     public record BlankNodeRow(String name, String rack, String address) {}
 
@@ -177,7 +191,8 @@ public record StatusDocument(
                 status.candidates().stream()
                         .map(node -> new BlankNodeRow(
                                 node.name(), node.rackName(), node.address().toString()))
-                        .toList());
+                        .toList(),
+                status.proxies().stream().map(ProxyRow::of).toList());
     }
 
     public Optional<NodeRow> findNode(String nodeName) {

@@ -35,6 +35,7 @@ final class StatusFormatter {
                         formatHealingCases(status),
                         StatusTables.formatNodes(status),
                         StatusTables.formatLoad(status),
+                        StatusTables.formatProxies(status),
                         StatusTables.formatMovingNodes(status),
                         StatusTables.formatBlockedMoves(status))
                 .filter(section -> !section.isEmpty())

@@ -7,6 +7,7 @@ import dev.tessaline.server.admin.StatusDocument;
 import dev.tessaline.server.admin.StatusDocument.HostRow;
 import dev.tessaline.server.admin.StatusDocument.MoveRow;
 import dev.tessaline.server.admin.StatusDocument.NodeRow;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Formats the nodes and moves of a status for a terminal. A table without rows is an empty string. */
 final class StatusTables {
     private static final int MAX_LISTED_MOVE_COUNT = 10;
+    private static final int MAX_LISTED_PROXY_COUNT = 20;
     private static final String NO_VALUE = "-";
 
     private StatusTables() {}
@@ -82,6 +84,31 @@ final class StatusTables {
             }
         }
         return formatSection("Load in the last 10 s:", table);
+    }
+
+    /** Lists the proxies with the most failures, and then those with the most requests. */
+    static String formatProxies(StatusDocument status) {
+        List<StatusDocument.ProxyRow> proxies = Objects.requireNonNullElse(status.proxies(), List.of());
+        TextTable table = new TextTable("NAME", "RACK", "RELEASE", "REQUESTS/S", "FAILURES/S", "P99");
+        proxies.stream()
+                .sorted(Comparator.comparing(
+                        StatusDocument.ProxyRow::load,
+                        Comparator.comparingDouble(Load::failuresPerSecond)
+                                .thenComparingDouble(Load::getRequestsPerSecond)
+                                .reversed()))
+                .limit(MAX_LISTED_PROXY_COUNT)
+                .forEach(proxy -> table.addRow(
+                        proxy.name(),
+                        Objects.requireNonNullElse(proxy.rack(), NO_VALUE),
+                        proxy.release(),
+                        OperatorText.formatNumber(proxy.load().getRequestsPerSecond()),
+                        OperatorText.formatNumber(proxy.load().failuresPerSecond()),
+                        formatMillis(proxy.load().p99Millis())));
+        return formatSection(
+                proxies.size() > MAX_LISTED_PROXY_COUNT
+                        ? "%d of %d proxies (--json lists all):".formatted(MAX_LISTED_PROXY_COUNT, proxies.size())
+                        : "Proxies:",
+                table);
     }
 
     static String formatMovingNodes(StatusDocument status) {

@@ -142,6 +142,7 @@ final class NodeRuntime {
                 createStatistics(),
                 clientTls);
         node.getHealth().addCheck(respServer::findProblem);
+        respServer.setProxyService(node.getProxyService());
         httpRoutes = new HttpRoutes(node.getAdmin(), node.getReadiness(), loops.getControlLoop(), metrics);
         SoftHeapLimit.enforceLimit(heapBytes, loops.getControlLoop());
         ProcessMetrics.monitorLoopDelay(metrics, loops);

@@ -44,6 +44,9 @@ final class ProxyRuntime {
     /** A value of the maximum size goes to three replicas at once, and a silent one may hold half of this. */
     private static final long LARGE_FRAME_LIMIT_BYTES = 48L << 20;
 
+    /** A node merges the keys of hundreds of proxies. */
+    private static final int MAX_REPORTED_KEY_COUNT = 50;
+
     private final ProxyOptions options;
     private final EventLog log;
     private final ResourceScope resources;
@@ -161,6 +164,15 @@ final class ProxyRuntime {
         @Override
         public void onStart(List<Coordinator> coordinators) {
             respServer.startServingAsProxy(coordinators);
+        }
+
+        @Override
+        public void measureKeyRates(Duration duration, Consumer<byte[]> onRates) {
+            var _ = respServer
+                    .measureKeyRates(duration)
+                    .thenAcceptAsync(
+                            rates -> onRates.accept(rates.encodeTopKeys(MAX_REPORTED_KEY_COUNT)),
+                            loops.getControlLoop());
         }
 
         @Override

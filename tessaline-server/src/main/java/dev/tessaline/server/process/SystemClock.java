@@ -7,7 +7,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 
 /** The operating system's clocks. */
-final class SystemClock implements Clock {
+public final class SystemClock implements Clock {
     @Override
     public long getTimeNanos() {
         return System.nanoTime();

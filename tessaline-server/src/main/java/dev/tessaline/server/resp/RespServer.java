@@ -2,6 +2,7 @@ package dev.tessaline.server.resp;
 
 import dev.tessaline.core.health.Problem;
 import dev.tessaline.core.health.ProblemKind;
+import dev.tessaline.core.proxy.ProxyService;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.context.RequestHealth;
 import dev.tessaline.core.runtime.Cancellable;
@@ -11,6 +12,7 @@ import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.server.resp.connection.ClientConnection;
 import dev.tessaline.server.resp.connection.ClientSocket;
 import dev.tessaline.server.resp.connection.ServerState;
+import dev.tessaline.server.resp.diagnostics.KeyRates;
 import dev.tessaline.server.resp.limits.AcceptLimiter;
 import dev.tessaline.server.resp.limits.HandshakeExecutor;
 import dev.tessaline.server.resp.protocol.Reply;
@@ -37,6 +39,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import jdk.net.ExtendedSocketOptions;
@@ -148,6 +151,16 @@ public final class RespServer implements AutoCloseable {
     /** Enables the data commands of a proxy. See {@link #startServing} for {@code services}. */
     public void startServingAsProxy(List<? extends KeyValueService> services) {
         state.setBackend(new ServerState.Backend(List.copyOf(services), null));
+    }
+
+    /** Adds the requests of the proxies that follow this node to {@code TOPKEYS}. */
+    public void setProxyService(ProxyService service) {
+        state.setProxyService(service);
+    }
+
+    /** See {@link ServerState#measureKeyRates}. */
+    public CompletableFuture<KeyRates> measureKeyRates(Duration duration) {
+        return state.measureKeyRates(duration);
     }
 
     /** Returns a problem while new connections are refused. */

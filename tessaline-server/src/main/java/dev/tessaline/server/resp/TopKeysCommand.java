@@ -9,7 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 
-/** {@code TOPKEYS duration_ms}: the keys that this node's clients request most during that time. Thread-safe. */
+/** {@code TOPKEYS duration_ms}: the keys that this node's clients, and the proxies that follow it, request most during that time. Thread-safe. */
 public final class TopKeysCommand {
     public static final String NAME = "topkeys";
     public static final Duration MAX_DURATION = Duration.ofSeconds(20);
@@ -37,12 +37,9 @@ public final class TopKeysCommand {
             throw new CommandException("ERR the node already runs %d TOPKEYS commands; retry when one has ended"
                     .formatted(MAX_CONCURRENT_MEASUREMENTS));
         }
+        Duration duration = Duration.ofMillis(durationMillis);
         CommandTable.completeAfterAll(
-                request,
-                server.getDataLoops().stream()
-                        .map(loop -> loop.hotKeys().measureRates(Duration.ofMillis(durationMillis)))
-                        .toList(),
-                rates -> {
+                request, List.of(server.measureKeyRates(duration), server.measureProxyKeyRates(duration)), rates -> {
                     permits.release();
                     return KeyRates.sumRates(rates).toReply(MAX_KEY_COUNT);
                 });

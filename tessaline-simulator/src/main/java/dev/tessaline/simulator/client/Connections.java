@@ -11,14 +11,17 @@ import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.simulator.check.ReplyOutcomeChecker;
+import dev.tessaline.simulator.environment.SimulatedHost;
 import dev.tessaline.simulator.environment.SimulatedLoop;
 import dev.tessaline.simulator.node.NodeObserver;
 import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
+import dev.tessaline.simulator.node.SimulatedProxy;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -32,12 +35,12 @@ final class Connections implements NodeObserver {
     private final NodeRegistry nodes;
     private final RandomGenerator random;
     private final Duration requestTimeout;
-    private final Map<Call, SimulatedNode> openCalls = new LinkedHashMap<>();
+    private final Map<Call, SimulatedHost> openCalls = new LinkedHashMap<>();
     private int callCount;
     private boolean overloaded;
 
-    /** Requests of one connection reach one data loop, in the order in which they are sent. */
-    record Connection(SimulatedNode node, int loopIndex) {}
+    /** Requests of one connection reach one data loop, in the order in which they are sent. That is a loop of {@code proxy}, if any. */
+    record Connection(SimulatedNode node, @Nullable SimulatedProxy proxy, int loopIndex) {}
 
     Connections(NodeRegistry nodes) {
         this.nodes = nodes;
@@ -52,7 +55,9 @@ final class Connections implements NodeObserver {
     /** Returns the label of a call that starts now, by which a trace shows it. */
     String describeCall(SimulatedNode node) {
         return "%s at %d ms"
-                .formatted(node, nodes.getSimulation().getScheduler().getTime().toMillis());
+                .formatted(
+                        Objects.requireNonNullElse(findProxy(node), node),
+                        nodes.getSimulation().getScheduler().getTime().toMillis());
     }
 
     boolean hasOpenCalls() {
@@ -75,7 +80,13 @@ final class Connections implements NodeObserver {
     }
 
     Connection openConnection(SimulatedNode node) {
-        return new Connection(node, random.nextInt(nodes.getSettings().dataLoopCount()));
+        return new Connection(
+                node, findProxy(node), random.nextInt(nodes.getSettings().dataLoopCount()));
+    }
+
+    /** The clients of a member at feature level 4 expect its rules, so they stay with it. */
+    private @Nullable SimulatedProxy findProxy(SimulatedNode node) {
+        return node.isMember() && !canPropose(node) ? null : nodes.findServingProxy(node);
     }
 
     <T extends @Nullable Object> void sendRequest(
@@ -84,13 +95,15 @@ final class Connections implements NodeObserver {
             BiConsumer<KeyValueService, ClientCall<T>> request,
             Consumer<T> onSuccess) {
         SimulatedNode node = connection.node;
-        if (!node.isMember()) {
+        SimulatedProxy proxy = connection.proxy;
+        if (proxy == null ? !node.isMember() : !proxy.isServing()) {
             call.complete(Outcome.REFUSED);
             return;
         }
-        openCalls.put(call, node);
+        SimulatedHost host = proxy == null ? node.getHost() : proxy.getHost();
+        openCalls.put(call, host);
         call.addListener(() -> openCalls.remove(call));
-        List<SimulatedLoop> dataLoops = node.getHost().getProcess().getDataLoops();
+        List<SimulatedLoop> dataLoops = host.getProcess().getDataLoops();
         int loopIndex = connection.loopIndex;
         EventLoop loop = dataLoops.get(loopIndex).eventLoop();
         Callback<T> callback = Callback.<T>of(
@@ -99,14 +112,14 @@ final class Connections implements NodeObserver {
                     call.complete(Outcome.OK);
                 },
                 failure -> {
-                    node.getHost().getProcess().info("request failed: " + failure.getMessage());
+                    host.getProcess().info("request failed: " + failure.getMessage());
                     call.completeWithFailure((RequestException) failure);
                 });
         int maxReadBytes = ++callCount % CALLS_PER_SMALL_READ_LIMIT == 0 ? 1 : VersionedValue.MAX_VALUE_BYTES;
         Environment environment = dataLoops.get(loopIndex).environment();
         loop.execute(() -> {
             request.accept(
-                    node.getNode().getCoordinator(loopIndex),
+                    proxy == null ? node.getNode().getCoordinator(loopIndex) : proxy.getCoordinator(loopIndex),
                     overloaded && random.nextBoolean()
                             ? new OverloadedCall<T>(environment, requestTimeout, random, callback)
                             : new SimulatedCall<T>(environment, requestTimeout, maxReadBytes, callback));
@@ -117,10 +130,19 @@ final class Connections implements NodeObserver {
     @Override
     public void onRangesChanged(SimulatedNode node) {
         if (!node.isRunning()) {
-            openCalls.keySet().stream()
-                    .filter(call -> node.equals(openCalls.get(call)))
-                    .toList()
-                    .forEach(call -> call.complete(Outcome.UNCERTAIN));
+            failOpenCalls(node.getHost());
         }
+    }
+
+    @Override
+    public void onProxyCrashed(SimulatedProxy proxy) {
+        failOpenCalls(proxy.getHost());
+    }
+
+    private void failOpenCalls(SimulatedHost host) {
+        openCalls.keySet().stream()
+                .filter(call -> host.equals(openCalls.get(call)))
+                .toList()
+                .forEach(call -> call.complete(Outcome.UNCERTAIN));
     }
 }

@@ -2,6 +2,7 @@ package dev.tessaline.simulator.environment;
 
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.simulator.disk.SimulatedDisk;
 import java.time.Duration;
@@ -23,6 +24,7 @@ public final class SimulatedHost {
     private @Nullable SimulatedProcess process;
     private long clockSkewNanos;
     private long bootClockOriginNanos;
+    private boolean inWallClockRange = true;
     private FeatureLevel supportedLevel = FeatureLevel.LATEST;
 
     SimulatedHost(Simulation simulation, String name) {
@@ -92,6 +94,10 @@ public final class SimulatedHost {
     /** Steps the wall clock and the monotonic clock ahead together, as a jump of their clock source does. */
     public void advanceClockSource(Duration duration) {
         getProcess().getLoops().forEach(loop -> loop.eventLoop().advanceClock(duration));
+        if (!inWallClockRange) {
+            // A step within the tolerance lasts until the next round.
+            simulation.getWallClockRange().recordSkew(ClusterClock.TOLERANCE.toNanos());
+        }
         setClockSkew(Duration.ofNanos(clockSkewNanos).plus(duration));
     }
 
@@ -107,7 +113,14 @@ public final class SimulatedHost {
     /** Steps the wall clock to the true time plus {@code skew}. */
     public void setClockSkew(Duration skew) {
         clockSkewNanos = skew.toNanos();
-        simulation.getWallClockRange().recordSkew(clockSkewNanos);
+        if (inWallClockRange) {
+            simulation.getWallClockRange().recordSkew(clockSkewNanos);
+        }
+    }
+
+    /** Makes the checkers allow no effect of this host's wall clock. */
+    public void excludeFromWallClockRange() {
+        inWallClockRange = false;
     }
 
     public long getWallTimeMicros() {

@@ -93,6 +93,11 @@ public final class SimulatedTransport implements Transport {
         }
 
         @Override
+        public boolean isProxy() {
+            return origin.process.getLocalProcess().isProxy();
+        }
+
+        @Override
         public void reply(Message message) {
             receiver.transport().transmitMessage(packet.lane(), packet.source(), message, this);
         }

@@ -24,6 +24,8 @@ public interface NodeObserver {
     /** {@code batch} has become durable, and the node does not know it yet. */
     default void onMetadataStored(SimulatedNode node, MetadataBatch batch) {}
 
+    default void onProxyCrashed(SimulatedProxy proxy) {}
+
     /** The scenario is about to exceed the limits on damage, so earlier writes need not survive. */
     default void onDataLossAccepted() {}
 }

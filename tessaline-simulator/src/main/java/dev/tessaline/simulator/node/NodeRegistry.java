@@ -12,12 +12,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Every node that a simulation has had, in order of creation, and the observers of those nodes. */
 public final class NodeRegistry {
     private final Simulation simulation;
     private final ClusterSettings settings;
     private final Map<String, SimulatedNode> nodesByName = new LinkedHashMap<>();
+    private final Map<SimulatedNode, SimulatedProxy> proxiesByNode = new LinkedHashMap<>();
     private final List<NodeObserver> observers = new ArrayList<>();
 
     public NodeRegistry(Simulation simulation, ClusterSettings settings) {
@@ -39,6 +41,19 @@ public final class NodeRegistry {
         clone.setMemberName(original.getMemberName());
         clone.getDisk().rollBack(snapshot);
         return clone;
+    }
+
+    /** Adds a stopped proxy for the clients of {@code node}. With {@code inRack}, its {@code --rack} is that node's. */
+    public SimulatedProxy addProxy(SimulatedNode node, boolean inRack) {
+        var proxy = new SimulatedProxy(this, simulation.addHost("proxy-" + node), inRack ? node.getRackName() : null);
+        proxiesByNode.put(node, proxy);
+        return proxy;
+    }
+
+    /** Returns the proxy that takes the requests for {@code node} now, if any. */
+    public @Nullable SimulatedProxy findServingProxy(SimulatedNode node) {
+        SimulatedProxy proxy = proxiesByNode.get(node);
+        return proxy != null && proxy.isServing() ? proxy : null;
     }
 
     public SimulatedNode getNode(String name) {

@@ -16,12 +16,25 @@ public enum RunKind {
     /** Any faults in a cluster with spares and a short healing delay, and also deaths and long outages. */
     HEALING(6),
     /** Outages that must move nothing, and then one death that must be healed in time and fail no request. */
-    HEALING_POLICY(13);
+    HEALING_POLICY(13),
+
+    /** One of the other runs of the seed, with proxies that have faults too; see {@link ProxyFaults}. */
+    PROXIES(9);
 
     private final int seedsPerRun;
 
     RunKind(int seedsPerRun) {
         this.seedsPerRun = seedsPerRun;
+    }
+
+    /** Returns the run that this one is for {@code seed}, apart from its proxies. */
+    RunKind getBaseKind(long seed) {
+        return this == PROXIES
+                ? selectKinds(seed).stream()
+                        .filter(kind -> kind != PROXIES && kind != HEALING_POLICY)
+                        .toList()
+                        .getLast()
+                : this;
     }
 
     /** Returns the runs that {@code seed} has by default. */

@@ -19,6 +19,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One random run: creates a cluster, injects faults under load, stops them, and requires a full recovery. */
 public final class SeedRun {
@@ -39,9 +40,11 @@ public final class SeedRun {
     private final long seed;
 
     private final RunKind runKind;
+    private final RunKind baseKind;
     private final FaultContext context;
     private final SimulatedCluster cluster;
     private final Map<String, Long> counts = new TreeMap<>();
+    private @Nullable ProxyFaults proxies;
     private long traceHash;
 
     public SeedRun(long seed) {
@@ -50,8 +53,9 @@ public final class SeedRun {
 
     public SeedRun(long seed, RunKind runKind) {
         this.runKind = runKind;
+        this.baseKind = runKind.getBaseKind(seed);
         RandomChoices random = new RandomChoices(new SplittableRandom(~seed));
-        RunParameters parameters = RunParameters.draw(random, runKind);
+        RunParameters parameters = RunParameters.draw(random, baseKind);
         this.seed = seed;
         this.cluster = new SimulatedCluster(seed, parameters.cluster());
         this.context = new FaultContext(cluster, random, parameters);
@@ -100,7 +104,7 @@ public final class SeedRun {
         context.log(context.parameters.toString());
         Consumer<FaultKind> onInjected = kind -> counts.merge("fault " + kind, 1L, Long::sum);
 
-        boolean hasFutureTimestamps = runKind == RunKind.FUTURE_TIMESTAMPS;
+        boolean hasFutureTimestamps = baseKind == RunKind.FUTURE_TIMESTAMPS;
         boolean upgrading = context.parameters.profile().isSevere() && context.random.drawBoolean(UPGRADE_PROBABILITY);
         ClockFaults clocks = new ClockFaults(context, upgrading, hasFutureTimestamps);
         if (upgrading) {
@@ -135,9 +139,13 @@ public final class SeedRun {
             cluster.getNetwork().drop(packet -> packet.type() == ForwardTicket.Probe.TYPE);
             counts.put("runs without forwarding", 1L);
         }
+        if (runKind == RunKind.PROXIES) {
+            proxies = new ProxyFaults(context);
+            counts.put("runs with proxies", 1L);
+        }
         Workload workload = cluster.startWorkload(context.parameters.workload());
 
-        if (runKind == RunKind.CONTENTION) {
+        if (baseKind == RunKind.CONTENTION) {
             workload.startMixedRequests(context.random.drawMillis(15, 80), clocks.isConfinedToOneRack());
             counts.put("runs with contention", 1L);
         } else if (seed % SEEDS_PER_RUN_WITHOUT_MIXED_KEYS != 0) {
@@ -161,7 +169,7 @@ public final class SeedRun {
         RestoreClient restores = seed % SEEDS_PER_RESTORE_RUN == 0 && runKind != RunKind.HEALING_POLICY
                 ? RestoreFaults.startRestores(context, clocks)
                 : null;
-        switch (runKind) {
+        switch (baseKind) {
             case HEALING ->
                 schedule.injectFaultsWithHealing(
                         onInjected, fault -> counts.merge("healing fault " + fault, 1L, Long::sum));
@@ -194,6 +202,10 @@ public final class SeedRun {
 
     private void verifyRecovery(Workload workload, FaultSchedule schedule) {
         cluster.getLiveness().awaitTokenMapAgreement();
+        if (proxies != null) {
+            cluster.awaitSettled();
+            proxies.awaitCurrentViews();
+        }
         cluster.verifyFinalState();
         checkAvailability(workload);
         if (runKind != RunKind.HEALING_POLICY && context.random.drawBoolean(DISASTER_PROBABILITY)) {

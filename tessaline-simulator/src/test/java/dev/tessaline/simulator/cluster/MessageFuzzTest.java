@@ -43,6 +43,7 @@ import dev.tessaline.simulator.environment.SimulatedLoop;
 import dev.tessaline.simulator.environment.SimulatedProcess;
 import dev.tessaline.simulator.node.ClusterSettings;
 import dev.tessaline.simulator.node.SimulatedNode;
+import dev.tessaline.simulator.node.SimulatedProxy;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -124,7 +125,12 @@ class MessageFuzzTest {
                 .toList();
     }
 
-    private record DiscardingSender(ProcessStamp stamp) implements Sender {
+    private record DiscardingSender(ProcessStamp stamp, boolean proxy) implements Sender {
+        @Override
+        public boolean isProxy() {
+            return proxy;
+        }
+
         @Override
         public FeatureLevel getFeatureLevel() {
             return FeatureLevel.OLDEST_SERVED;
@@ -145,6 +151,7 @@ class MessageFuzzTest {
         private final SimulatedCluster cluster;
         private final RandomGenerator random;
         private final boolean upgraded;
+        private SimulatedProxy proxy;
         private final Map<Integer, Packet> lastPackets = new TreeMap<>();
         private final int[] messageCounts = new int[TYPE_COUNT];
         /** Only some types are mutated in a run, so that the cluster lives long enough to send the others. */
@@ -168,6 +175,8 @@ class MessageFuzzTest {
             } else {
                 cluster.initialize(4);
             }
+            proxy = cluster.getNodes().addProxy(cluster.getNode("a1"), false);
+            proxy.start();
             IntStream.range(0, TYPE_COUNT)
                     .forEach(type -> mutatedTypes.set(type, random.nextDouble() < mutatedTypeShare));
             cluster.getNode("b1").getNode().getHealthMonitor().start(() -> 0);
@@ -185,6 +194,10 @@ class MessageFuzzTest {
                     new ThrottledRequest<>(
                             Priority.TRANSFER,
                             new FileProtocol.FileChunkRequest(new StoreFile("table-0", 1, 1), 0, 1)));
+            runStep(() -> cluster.getNodes().getRunningMembers().forEach(node -> {
+                node.getNode().getProxyService().measureKeyRates(Duration.ofSeconds(1), _ -> {}, () -> {});
+                node.getAdmin().getStatus(_ -> {});
+            }));
             runStep(() -> cluster.join("b2"));
             runStep(() -> cluster.getNodes().getRunningMembers().forEach(this::requestRebalance));
             runStep(() -> cluster.getNode("c1").crash());
@@ -316,7 +329,8 @@ class MessageFuzzTest {
             fuzzedTypes.add(packet.type());
             try {
                 dispatcher.dispatch(
-                        new DiscardingSender(packet.stamp()),
+                        new DiscardingSender(
+                                packet.stamp(), proxy != null && packet.source().equals(proxy.getHost())),
                         packet.type(),
                         new WireReader(mutatePayload(packet.payload())));
             } catch (WireFormatException expected) {

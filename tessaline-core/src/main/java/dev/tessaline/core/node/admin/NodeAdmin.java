@@ -109,6 +109,7 @@ public final class NodeAdmin {
                     RangeSet.ALL,
                     Availability.NONE,
                     null,
+                    List.of(),
                     List.of()));
         }
     }

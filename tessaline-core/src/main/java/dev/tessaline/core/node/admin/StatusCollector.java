@@ -1,6 +1,7 @@
 package dev.tessaline.core.node.admin;
 
 import dev.tessaline.core.health.HealthReport;
+import dev.tessaline.core.health.Measure;
 import dev.tessaline.core.health.ReplicaProbe;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.LocalProcess;
@@ -21,6 +22,8 @@ import dev.tessaline.core.node.status.ReplicaFault;
 import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ownership.status.MoveStatus;
 import dev.tessaline.core.ownership.status.OwnershipStatus;
+import dev.tessaline.core.proxy.ProxyMessages;
+import dev.tessaline.core.proxy.ProxyReport;
 import dev.tessaline.core.ring.ClusterIdentity;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
@@ -126,17 +129,40 @@ final class StatusCollector {
         }
         List<List<String>> requests = List.copyOf(stopRequests);
         stopRequests.clear();
-        pollMembers(replies -> verifyReplicas(replies, requests, faults -> {
-            Duration spacing = SPACING_PER_MEMBER
-                    .multipliedBy(replies.members.size())
-                    .plus(SPACING_PER_UNSETTLED_MEMBER.multipliedBy(replies.details.size()));
-            context.getLoop().schedule(spacing, () -> serveWaitingCallers(cluster));
-            ClusterStatus status = createStatus(cluster, replies, faults);
-            Load load = Load.ofCluster(status);
-            polledKeyCount = load == null ? HealthRequest.UNKNOWN_COUNT : load.estimatedKeys();
-            lastPollNanos = context.getTimeNanos();
-            callers.forEach(caller -> caller.accept(status));
-        }));
+        pollMembers(replies -> verifyReplicas(
+                replies,
+                requests,
+                faults -> collectProxies(replies, proxies -> {
+                    Duration spacing = SPACING_PER_MEMBER
+                            .multipliedBy(replies.members.size())
+                            .plus(SPACING_PER_UNSETTLED_MEMBER.multipliedBy(replies.details.size()));
+                    context.getLoop().schedule(spacing, () -> serveWaitingCallers(cluster));
+                    ClusterStatus status = createStatus(cluster, replies, faults, proxies);
+                    Load load = Load.ofCluster(status);
+                    polledKeyCount = load == null ? HealthRequest.UNKNOWN_COUNT : load.estimatedKeys();
+                    lastPollNanos = context.getTimeNanos();
+                    callers.forEach(caller -> caller.accept(status));
+                })));
+    }
+
+    /** A proxy that has just changed the node that it follows is known to both. */
+    private void collectProxies(Replies replies, Consumer<List<ProxyReport>> onComplete) {
+        List<Member> followedMembers = replies.members.stream()
+                .filter(member -> {
+                    HealthReply reply = replies.summaries.get(member.id());
+                    return reply != null && reply.health().findMeasure(Measure.PROXY_COUNT) != null;
+                })
+                .toList();
+        if (followedMembers.isEmpty()) {
+            onComplete.accept(List.of());
+            return;
+        }
+        collectReplies(
+                context.createPoll(ProxyMessages.LIST_PROXIES, POLL_TIMEOUT),
+                followedMembers,
+                Empty.INSTANCE,
+                _ -> services.getProxies().listProxies(),
+                lists -> onComplete.accept(ProxyMessages.ProxyList.mergeLists(lists.values())));
     }
 
     private void verifyReplicas(Replies replies, List<List<String>> requests, Consumer<List<ReplicaFault>> onComplete) {
@@ -290,7 +316,8 @@ final class StatusCollector {
                 && reply.summary().tokenMapDigest() == tokenMap.getDigest();
     }
 
-    private ClusterStatus createStatus(ClusterIdentity cluster, Replies replies, List<ReplicaFault> faults) {
+    private ClusterStatus createStatus(
+            ClusterIdentity cluster, Replies replies, List<ReplicaFault> faults, List<ProxyReport> proxies) {
         Availability availability = createAvailability(replies, faults);
         List<MemberStatus> nodes = replies.members.stream()
                 .map(member -> createMemberStatus(cluster, replies, member))
@@ -308,7 +335,8 @@ final class StatusCollector {
                 availability.findUnderReplicatedRanges(),
                 availability,
                 services.getHealing().getStatus(),
-                nodes);
+                nodes,
+                proxies);
     }
 
     private static Availability createAvailability(Replies replies, List<ReplicaFault> faults) {

@@ -14,6 +14,7 @@ import dev.tessaline.core.node.identity.RecordOrigin;
 import dev.tessaline.core.ownership.OwnershipService;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ownership.persistence.StartMode;
+import dev.tessaline.core.proxy.ProxyService;
 import dev.tessaline.core.readiness.LoadSampler;
 import dev.tessaline.core.readiness.Readiness;
 import dev.tessaline.core.readiness.SlotReporter;
@@ -32,6 +33,7 @@ import dev.tessaline.core.time.ClusterTimeService;
 import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.core.update.KeyUpdateCodec;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -55,6 +57,7 @@ public final class NodeServices {
     private final List<Coordinator> coordinators;
     private final CoordinatorKeyReader keyReader;
     private final BackupService backup;
+    private final ProxyService proxies;
     private final HealingService healing;
 
     public NodeServices(ControlContext context, LoopContext control, List<LoopContext> dataLoops, DiskInspection disk) {
@@ -156,6 +159,10 @@ public final class NodeServices {
                 publishedRanges,
                 health,
                 context.settings().tokenLimit());
+        proxies = new ProxyService(environment, context.rpc(), context.localProcess(), membership);
+        health.addOptionalMeasure(
+                Measure.PROXY_COUNT,
+                () -> proxies.getProxyCount() == 0 ? OptionalLong.empty() : OptionalLong.of(proxies.getProxyCount()));
         health.addCheck(ownership::findUnconfirmedDisk);
         health.addCheck(backup.getRestore()::findProblem);
     }
@@ -217,6 +224,10 @@ public final class NodeServices {
 
     public ClusterTimeService getClusterTime() {
         return clusterTime;
+    }
+
+    public ProxyService getProxies() {
+        return proxies;
     }
 
     public BackupService getBackup() {

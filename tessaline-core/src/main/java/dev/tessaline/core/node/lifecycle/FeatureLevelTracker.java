@@ -8,6 +8,7 @@ import dev.tessaline.core.node.context.ControlContext;
 import dev.tessaline.core.node.context.LoopContext;
 import dev.tessaline.core.node.context.NodeServices;
 import dev.tessaline.core.ownership.persistence.StartMode;
+import dev.tessaline.core.proxy.ProxyService;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
@@ -30,6 +31,8 @@ import java.util.stream.Stream;
  * departed one blocks it while it answers, because it still serves clients and must learn that its peers know of the departure.
  * Meanwhile this node asks only one such member and one random peer, so the traffic does not grow with the cluster.
  *
+ * <p>A member answers for the proxies that follow it too, so the raise disconnects no running proxy.
+ *
  * <p>An older process that starts during or after the deciding poll cannot exchange messages with the nodes that have
  * raised their level. To the protocols that is a partition.
  */
@@ -43,6 +46,7 @@ public final class FeatureLevelTracker {
     private final ControlContext context;
     private final LocalProcess localProcess;
     private final ClusterView view;
+    private final ProxyService proxies;
     private final LoopContext controlLoop;
     private final List<LoopContext> dataLoops;
     private final Level5StartTracker level5Start;
@@ -97,6 +101,7 @@ public final class FeatureLevelTracker {
         this.context = context;
         this.localProcess = context.localProcess();
         this.view = services.getMembership();
+        this.proxies = services.getProxies();
         this.controlLoop = controlLoop;
         this.dataLoops = dataLoops;
         this.level5Start = new Level5StartTracker(context, view, services.getClusterTime());
@@ -107,7 +112,9 @@ public final class FeatureLevelTracker {
     void start() {
         context.rpc()
                 .register(
-                        GET_LEVELS, (_, _, reply) -> reply.accept(new Levels(getActiveNumber(), getSupportedNumber())));
+                        GET_LEVELS,
+                        (_, _, reply) ->
+                                reply.accept(new Levels(getActiveNumber(), proxies.getSupportedLevelNumber())));
         // Until now, the control loop needed the replies of members at any level, and stored nothing of them.
         deferHigherLevels(controlLoop);
         started = true;
@@ -134,7 +141,9 @@ public final class FeatureLevelTracker {
             List<Member> blockers = getOtherMembers().stream()
                     .filter(peer -> isBlocking(replies, peer.id()))
                     .toList();
-            if (blockers.isEmpty()) {
+            if (proxies.getSupportedLevelNumber() <= getActiveNumber()) {
+                scheduleBlockerPoll(localProcess.getNodeId());
+            } else if (blockers.isEmpty()) {
                 // Only one served level is below the supported one, so no member supports one in between.
                 raiseLevel(getSupportedNumber());
             } else {

@@ -6,6 +6,7 @@ import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.node.identity.Candidate;
 import dev.tessaline.core.node.identity.ClusterName;
 import dev.tessaline.core.ownership.status.MoveStatus;
+import dev.tessaline.core.proxy.ProxyReport;
 import dev.tessaline.core.ring.ClusterIdentity;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param underReplicatedRanges the ranges with fewer than three voting replicas
  * @param healing null while the node has not started as a member
  * @param nodes the members that have not departed, by rack and name
+ * @param proxies the proxies that follow the members, by name
  */
 public record ClusterStatus(
         String localName,
@@ -40,7 +42,8 @@ public record ClusterStatus(
         RangeSet underReplicatedRanges,
         Availability availability,
         @Nullable HealingStatus healing,
-        List<MemberStatus> nodes) {
+        List<MemberStatus> nodes,
+        List<ProxyReport> proxies) {
 
     /** Returns the members for lack of which some of {@code ranges} have no working owner in a rack. */
     public List<String> findAwaitedNames(RangeSet ranges) {

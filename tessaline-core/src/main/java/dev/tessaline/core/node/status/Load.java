@@ -3,8 +3,10 @@ package dev.tessaline.core.node.status;
 import dev.tessaline.core.health.HealthReport;
 import dev.tessaline.core.health.LatencyHistogram;
 import dev.tessaline.core.health.Measure;
+import dev.tessaline.core.proxy.ProxyReport;
 import java.util.List;
 import java.util.OptionalDouble;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +29,11 @@ public record Load(
         return hasLoad(report) ? sumReports(List.of(report), report.getMeasureOrZero(Measure.KEY_COUNT)) : null;
     }
 
-    /** Returns the load of the nodes that report one, or null if none does. Each key counts once. */
+    public static Load ofProxy(ProxyReport proxy) {
+        return sumReports(List.of(proxy.health()), 0);
+    }
+
+    /** Returns the load of the proxies and of the nodes that report one, or null if no node does. Each key counts once. */
     public static @Nullable Load ofCluster(ClusterStatus status) {
         List<HealthReport> reports = status.nodes().stream()
                 .map(ClusterStatus.MemberStatus::getHealth)
@@ -35,7 +41,14 @@ public record Load(
                 .toList();
         double replicaCount = sumMeasure(reports, Measure.COUNTED_RING_BILLIONTHS) / 1e9;
         long keyCount = replicaCount > 0 ? Math.round(sumMeasure(reports, Measure.KEY_COUNT) / replicaCount) : 0;
-        return reports.isEmpty() ? null : sumReports(reports, keyCount);
+        return reports.isEmpty()
+                ? null
+                : sumReports(
+                        Stream.concat(
+                                        reports.stream(),
+                                        status.proxies().stream().map(ProxyReport::health))
+                                .toList(),
+                        keyCount);
     }
 
     public double getRequestsPerSecond() {

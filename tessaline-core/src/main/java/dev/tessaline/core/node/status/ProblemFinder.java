@@ -11,12 +11,14 @@ import dev.tessaline.core.health.Problem;
 import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.node.status.ClusterStatus.MemberStatus;
+import dev.tessaline.core.proxy.ProxyReport;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.TokenSets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -28,6 +30,10 @@ public final class ProblemFinder {
     /** A node that shares a large disk has enough while the free space exceeds both this and its own data. */
     private static final long AMPLE_FREE_BYTES = 5_000_000_000L;
 
+    /** A proxy is not trusted to report any other kind. */
+    private static final Set<ProblemKind> PROXY_PROBLEM_KINDS = Set.of(
+            ProblemKind.CLIENT_LIMIT_REACHED, ProblemKind.CERTIFICATE_EXPIRING, ProblemKind.CREDENTIAL_RELOAD_FAILING);
+
     private static final List<Function<ClusterStatus, Stream<Problem>>> RULES = List.of(
             ProblemFinder::findUnavailableKeys,
             ProblemFinder::findFailingRequests,
@@ -37,6 +43,7 @@ public final class ProblemFinder {
             applyToMembers(ProblemFinder::findOverload),
             applyToMembers(node -> node.getHealth().problems().stream()),
             SlowNodeFinder::findSlowNodes,
+            ProblemFinder::findProxyProblems,
             ProblemFinder::findEmptyRacks,
             ProblemFinder::findLeavingRacks,
             BlockedMoveFinder::findBlockedMoves,
@@ -70,6 +77,22 @@ public final class ProblemFinder {
                 .toList();
     }
 
+    private static List<String> findNames(
+            ClusterStatus status, Predicate<MemberStatus> nodeCondition, Predicate<ProxyReport> proxyCondition) {
+        return Stream.concat(
+                        findNames(status, nodeCondition).stream(),
+                        status.proxies().stream().filter(proxyCondition).map(proxy -> "proxy " + proxy.name()))
+                .toList();
+    }
+
+    private static Stream<Problem> findProxyProblems(ClusterStatus status) {
+        return status.proxies().stream()
+                .flatMap(proxy -> proxy.health().problems().stream()
+                        .filter(problem -> PROXY_PROBLEM_KINDS.contains(problem.kind()))
+                        .map(problem -> new Problem(
+                                problem.kind(), "proxy " + proxy.name(), problem.cause(), problem.advice())));
+    }
+
     private static Stream<Problem> findUnavailableKeys(ClusterStatus status) {
         if (status.unavailableRanges().isEmpty()) {
             return Stream.empty();
@@ -87,14 +110,17 @@ public final class ProblemFinder {
     }
 
     private static Stream<Problem> findFailingRequests(ClusterStatus status) {
-        double failuresPerSecond = status.nodes().stream()
-                .mapToDouble(node -> node.getHealth().getRatePerSecond(Measure.QUORUM_FAILURE_COUNT))
+        double failuresPerSecond = Stream.concat(
+                        status.nodes().stream().map(MemberStatus::getHealth),
+                        status.proxies().stream().map(ProxyReport::health))
+                .mapToDouble(health -> health.getRatePerSecond(Measure.QUORUM_FAILURE_COUNT))
                 .sum();
         if (failuresPerSecond <= 0) {
             return Stream.empty();
         }
-        List<String> names =
-                findNames(status, node -> node.getHealth().getMeasureOrZero(Measure.QUORUM_FAILURE_COUNT) > 0);
+        Predicate<HealthReport> hasFailures = health -> health.getMeasureOrZero(Measure.QUORUM_FAILURE_COUNT) > 0;
+        List<String> names = findNames(
+                status, node -> hasFailures.test(node.getHealth()), proxy -> hasFailures.test(proxy.health()));
         return Stream.of(new Problem(
                 ProblemKind.REQUESTS_FAILING,
                 null,
@@ -214,7 +240,9 @@ public final class ProblemFinder {
     private static Stream<Problem> findHeldBackLevel(ClusterStatus status) {
         int levelNumber = status.featureLevel().getNumber();
         List<String> names = findNames(
-                status, node -> node.getHealth().getMeasureOrZero(Measure.SUPPORTED_FEATURE_LEVEL) <= levelNumber);
+                status,
+                node -> node.getHealth().getMeasureOrZero(Measure.SUPPORTED_FEATURE_LEVEL) <= levelNumber,
+                proxy -> proxy.supportedLevelNumber() <= levelNumber);
         if (status.featureLevel() == FeatureLevel.LATEST || names.isEmpty()) {
             return Stream.empty();
         }

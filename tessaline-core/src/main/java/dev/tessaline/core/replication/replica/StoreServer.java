@@ -20,6 +20,7 @@ import dev.tessaline.core.store.RecordStore;
 import dev.tessaline.core.store.StorageException;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.time.ClusterClock;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class StoreServer {
     private static final int MAX_SPARE_BYTES = 4 << 20;
+
+    /**
+     * How far a proxy's timestamps may be ahead. The limit advances with the clock, so a later write can always exceed
+     * them. It must allow the write-back of a record that wrong clocks have left in the future.
+     */
+    private static final long MAX_PROXY_LEAD_MILLIS = Duration.ofDays(100 * 365).toMillis();
+
     private static final int NOT_WRITTEN = -1;
 
     private final StorageException queueFullError = StorageException.createQueueFullError();
@@ -41,7 +49,7 @@ final class StoreServer {
     private final RecordStore store;
     private final ReplyBuilder replies;
     private final QueryServer queries;
-    private final TimestampLimit proxyLimit;
+
     private final ArrayDeque<Commit> spareCommits = new ArrayDeque<>();
     private final long[] tokens = new long[RequestBatch.MAX_REQUEST_COUNT];
     private final long[] roundIds = new long[RequestBatch.MAX_REQUEST_COUNT];
@@ -120,7 +128,6 @@ final class StoreServer {
         this.store = store;
         this.replies = replies;
         this.queries = queries;
-        this.proxyLimit = new TimestampLimit(context, store);
     }
 
     /** @param proxyReservation the outstanding bytes of a proxy's batch, which its commit releases; null for a member's */
@@ -208,7 +215,7 @@ final class StoreServer {
                     || context.loadFence().refusesWrite(request.getToken(), record.getTimestampMicros())) {
                 return ReplyStatus.STORAGE_FAILED;
             }
-            if (proxyReservation != null && proxyLimit.isExceededBy(record, getAdvertisedTimeMillis())) {
+            if (proxyReservation != null && exceedsProxyLimit(record)) {
                 return ReplyStatus.STORAGE_FAILED;
             }
             if (request.getDeadlineMillis() != ReplicaRequest.NO_DEADLINE
@@ -218,6 +225,12 @@ final class StoreServer {
             return exceedsPurgedRound(record, request.getSourceReplicatedRound())
                     ? ReplyStatus.STORED
                     : ReplyStatus.BELOW_PURGED_ROUND;
+        }
+
+        private boolean exceedsProxyLimit(RecordBuffer record) {
+            long timestampMicros =
+                    Math.max(record.getTimestampMicros(), record.getPromise().timestampMicros());
+            return timestampMicros / 1000 > getAdvertisedTimeMillis() + MAX_PROXY_LEAD_MILLIS;
         }
 
         private boolean exceedsPurgedRound(RecordBuffer record, long sourceReplicatedRound) {

@@ -1,5 +1,6 @@
 package dev.tessaline.server.resp.connection;
 
+import dev.tessaline.core.proxy.ProxyService;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.runtime.Clock;
@@ -7,6 +8,7 @@ import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
+import dev.tessaline.server.resp.diagnostics.KeyRates;
 import dev.tessaline.server.resp.protocol.BufferBudget;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.session.Authenticator;
@@ -17,6 +19,7 @@ import dev.tessaline.server.transport.EventLoops;
 import dev.tessaline.server.transport.NettyEventLoop;
 import io.netty.channel.Channel;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -50,6 +53,7 @@ public final class ServerState {
     private final AtomicLong lastSessionId = new AtomicLong();
     private volatile @Nullable Backend backend;
     private volatile long refusalReportEndNanos;
+    private volatile @Nullable ProxyService proxies;
 
     public ServerState(
             RespSettings settings, EventLoops loops, Clock clock, ClusterClock clusterClock, Metrics metrics) {
@@ -124,6 +128,36 @@ public final class ServerState {
     /** Refuses the current command if the node is not a member yet. */
     public void checkMember() {
         var _ = getBackend();
+    }
+
+    public void setProxyService(ProxyService service) {
+        proxies = service;
+    }
+
+    /** Counts the requests of this server's clients per key, for the next {@code duration}. */
+    public CompletableFuture<KeyRates> measureKeyRates(Duration duration) {
+        return dataLoops.stream()
+                .map(loop -> loop.hotKeys().measureRates(duration))
+                .reduce((first, second) ->
+                        first.thenCombine(second, (some, others) -> KeyRates.sumRates(List.of(some, others))))
+                .orElseThrow();
+    }
+
+    /** Like {@link #measureKeyRates}, for the clients of the proxies that follow this node. */
+    public CompletableFuture<KeyRates> measureProxyKeyRates(Duration duration) {
+        ProxyService service = proxies;
+        CompletableFuture<List<KeyRates>> result = new CompletableFuture<>();
+        List<KeyRates> parts = new ArrayList<>();
+        if (service == null) {
+            result.complete(parts);
+        } else {
+            getControlLoop()
+                    .execute(() -> service.measureKeyRates(
+                            duration,
+                            reader -> parts.add(reader.read(KeyRates::decode)),
+                            () -> result.complete(parts)));
+        }
+        return result.thenApply(KeyRates::sumRates);
     }
 
     public long getSessionCount() {

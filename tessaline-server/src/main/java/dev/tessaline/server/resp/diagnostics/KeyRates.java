@@ -3,8 +3,11 @@ package dev.tessaline.server.resp.diagnostics;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
 import dev.tessaline.server.resp.protocol.Reply;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -26,6 +29,15 @@ public record KeyRates(Rate total, Map<Key, Rate> ratesByKey) {
 
         public double getSum() {
             return readsPerSecond + writesPerSecond;
+        }
+
+        private void encode(WireWriter writer) {
+            writer.writeVarLong(Math.round(1000 * readsPerSecond));
+            writer.writeVarLong(Math.round(1000 * writesPerSecond));
+        }
+
+        private static Rate decode(WireReader reader) {
+            return new Rate(reader.readVarLong() / 1e3, reader.readVarLong() / 1e3);
         }
 
         private Reply toReply() {
@@ -67,6 +79,28 @@ public record KeyRates(Rate total, Map<Key, Rate> ratesByKey) {
                         entry.getValue().toReply()))
                 .toList();
         return Reply.ofArray(total.toReply(), Reply.ofArray(rows));
+    }
+
+    /** Encodes the total and up to {@code maxKeyCount} keys for the peer port. */
+    public byte[] encodeTopKeys(int maxKeyCount) {
+        WireWriter writer = new WireWriter();
+        total.encode(writer);
+        for (Map.Entry<Key, Rate> entry : getTopKeys(maxKeyCount)) {
+            writer.writeLong(entry.getKey().getToken());
+            writer.writeBytes(entry.getKey().getBytes());
+            entry.getValue().encode(writer);
+        }
+        return writer.toByteArray();
+    }
+
+    /** Reads the result of {@link #encodeTopKeys}. */
+    public static KeyRates decode(WireReader reader) {
+        Rate total = Rate.decode(reader);
+        Map<Key, Rate> ratesByKey = new HashMap<>();
+        while (reader.getRemainingBytes() > 0) {
+            ratesByKey.put(new Key(reader.readLong(), reader.readBytes()), Rate.decode(reader));
+        }
+        return new KeyRates(total, ratesByKey);
     }
 
     /** Parses what a client has read of {@link #toReply}: nested lists of {@code byte[]} and {@code Long}. */
