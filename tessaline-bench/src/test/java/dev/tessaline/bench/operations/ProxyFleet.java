@@ -21,6 +21,7 @@ import dev.tessaline.server.transport.EventLoops;
 import dev.tessaline.server.transport.NettyEventLoop;
 import dev.tessaline.server.transport.PeerNetwork;
 import dev.tessaline.server.transport.PeerNetworkSettings;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -33,7 +34,6 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -47,20 +47,21 @@ final class ProxyFleet implements AutoCloseable {
     private static final int LOOP_GROUP_COUNT = 2;
 
     private final Clock clock = new SystemClock();
+
     private final Queue<String> failures = new ConcurrentLinkedQueue<>();
     private final List<EventLoops> loopGroups = new ArrayList<>();
     private final List<Runnable> startActions = new ArrayList<>();
     private final List<AtomicInteger> roundCounts = new ArrayList<>();
-    private final LongAccumulator maxLatencyNanos = new LongAccumulator(Math::max, 0);
 
-    ProxyFleet(int proxyCount, List<NodeAddress> seeds, String secret, PeerNetworkSettings.Tls tls) {
+    ProxyFleet(int proxyCount, List<NodeAddress> seeds, SslContext tlsContext) {
+        var tls = tlsContext == null ? null : new PeerNetworkSettings.Tls(null, tlsContext, null);
         while (loopGroups.size() < LOOP_GROUP_COUNT) {
             loopGroups.add(new EventLoops(1, error -> failures.add(error.toString())));
         }
         var settings = new PeerNetworkSettings(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 List::of,
-                () -> List.of(secret),
+                List::of,
                 () -> tls,
                 16 << 20,
                 48 << 20);
@@ -85,11 +86,6 @@ final class ProxyFleet implements AutoCloseable {
 
     List<String> getFailures() {
         return List.copyOf(failures);
-    }
-
-    /** Returns the longest request since the previous call. */
-    Duration takeMaxLatency() {
-        return Duration.ofNanos(maxLatencyNanos.getThenReset());
     }
 
     @Override
@@ -193,7 +189,7 @@ final class ProxyFleet implements AutoCloseable {
 
         @Override
         public void onSuccess(T result) {
-            maxLatencyNanos.accumulate(clock.getTimeNanos() - startNanos);
+
             onResult.accept(result);
         }
 

@@ -7,47 +7,63 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.bench.cluster.ClusterSettings;
 import dev.tessaline.bench.cluster.LocalCluster;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A thousand proxies on three nodes. It needs a limit of 10,000 open files. */
 @Tag("slow")
 class ProxyFleetIT {
-    private static final int PROXY_COUNT = Integer.getInteger("proxyCount", 1000);
 
     @TempDir
     Path directory;
 
-    @Test
-    void proxiesThatStartAndReconnectTogetherFailNoRequest() throws Exception {
-        try (LocalCluster cluster = LocalCluster.start(ClusterSettings.createSmall(directory), 3);
-                ProxyFleet fleet = new ProxyFleet(PROXY_COUNT, cluster.getAddresses(), "", null)) {
-            long t0 = System.nanoTime();
+    /** All TLS handshakes share the CPUs of one machine, on which 1,000 proxies would need over a minute of CPU time. */
+    @ParameterizedTest
+    @CsvSource({"1000, false", "200, true"})
+    void proxiesThatStartAndReconnectTogetherFailNoRequest(int proxyCount, boolean usesTls) throws Exception {
+        ClusterSettings settings = ClusterSettings.createSmall(directory);
+        SslContext tls = null;
+        if (usesTls) {
+            X509Bundle identity = new CertificateBuilder()
+                    .subject("CN=node")
+                    .setIsCertificateAuthority(true)
+                    .buildSelfSigned();
+            Path certificate = Files.writeString(directory.resolve("node.pem"), identity.getCertificatePEM());
+            Path key = Files.writeString(directory.resolve("node.key"), identity.getPrivateKeyPEM());
+            settings = settings.withStartArguments(
+                    "--peer-tls-cert-file=" + certificate,
+                    "--peer-tls-ca-file=" + certificate,
+                    "--peer-tls-key-file=" + key);
+            tls = SslContextBuilder.forClient()
+                    .trustManager(identity.getCertificate())
+                    .endpointIdentificationAlgorithm(null)
+                    .build();
+        }
+        try (LocalCluster cluster = LocalCluster.start(settings, 3);
+                ProxyFleet fleet = new ProxyFleet(proxyCount, cluster.getAddresses(), tls)) {
             fleet.start();
             fleet.awaitRounds(3);
-            System.out.println("START " + (System.nanoTime() - t0) / 1e9 + " " + fleet.takeMaxLatency() + " "
-                    + fleet.getFailures().size());
 
             cluster.getNode(0).kill();
             fleet.awaitRounds(2);
-            System.out.println(
-                    "KILL " + fleet.takeMaxLatency() + " " + fleet.getFailures().size());
             cluster.startStoppedNodes();
             cluster.waitUntilSettled(TIMEOUT);
-            System.out.println("RETURN " + fleet.takeMaxLatency() + " "
-                    + fleet.getFailures().size());
             // Every majority now needs the restarted node.
             cluster.getNode(1).terminate();
             fleet.awaitRounds(5);
-            System.out.println(
-                    "STOP " + fleet.takeMaxLatency() + " " + fleet.getFailures().size());
 
-            assertThat(fleet.getFailures()).isEmpty();
+            assertThat(fleet.getFailures().stream().distinct()).isEmpty();
             assertThat(runTessaline("status", formatHostFlag(cluster.getNode(2)))
                             .output())
-                    .contains("20 of %d proxies".formatted(PROXY_COUNT));
+                    .contains("20 of %d proxies".formatted(proxyCount));
         }
     }
 }

@@ -110,7 +110,7 @@ class ProxyIT {
                 assertThat(client.get("hot")).isNull();
             }
 
-            assertThat(top.get().assertSuccess()).containsPattern("100(\\.0)?% +\\d+ +\"hot\"");
+            assertThat(top.get().assertSuccess()).containsPattern("100.00% +\\d+ +\"hot\"");
         }
         assertThat(runTessaline("status", host).output())
                 .containsPattern("Requests: +[1-9]")

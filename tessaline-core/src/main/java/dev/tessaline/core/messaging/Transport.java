@@ -1,6 +1,7 @@
 package dev.tessaline.core.messaging;
 
 import dev.tessaline.core.ring.NodeAddress;
+import java.util.function.Consumer;
 
 /**
  * Sends messages from one event loop, to which it is confined. A message may be lost, duplicated, delayed or
@@ -16,6 +17,11 @@ public interface Transport {
 
     /** Sends {@code message}. Data loops use {@link Lane#DATA} and the control loop uses the other lanes. */
     void send(Lane lane, NodeAddress destination, Message message);
+
+    /** Opens the connection that {@link #send} would open. It passes to {@code onDone} whether that has succeeded. */
+    default void prepareConnection(Lane lane, NodeAddress destination, Consumer<Boolean> onDone) {
+        onDone.accept(true);
+    }
 
     /** Reports that {@code requestCount} requests were sent, and the mean round trip to peers. The loop paces its turns by both. */
     default void reportLoad(int requestCount, long roundTripNanos) {}

@@ -48,6 +48,7 @@ public final class Proxy {
     private final FollowerClock clock;
     private volatile @Nullable ClusterDescription cluster;
     private String startProblem = "no member of a cluster has answered yet; check --seeds and the proxy secret";
+    private boolean connecting;
     private boolean serving;
 
     /** What the components of one event loop run on. */
@@ -92,7 +93,7 @@ public final class Proxy {
             return Optional.of("no member answers");
         }
         long upRackCount = view.getMembers().stream()
-                .filter(member -> view.isUp(member.id()) && !member.state().isStandby())
+                .filter(view::isUpReplica)
                 .map(Member::rack)
                 .distinct()
                 .count();
@@ -120,10 +121,16 @@ public final class Proxy {
     }
 
     /** Queries carry the time, from which a replica learns of its own pause, so the first one needs it. */
-    private void startServingIfTimeKnown() {
-        if (serving || !clock.getTime().isKnown()) {
-            return;
+    private void connectIfTimeKnown() {
+        if (!connecting && clock.getTime().isKnown()) {
+            connecting = true;
+            startProblem = "connecting to the members";
+            new ConnectionWarmUp(environment, view, dataLoops, this::startServing).start();
         }
+    }
+
+    private void startServing() {
+
         serving = true;
         ReplicationSettings replication = ReplicationSettings.DEFAULT
                 .withRequestTimeout(settings.requestTimeout())
@@ -134,7 +141,7 @@ public final class Proxy {
                 .toList());
     }
 
-    /** A data loop has no connection, and so does not use its dispatcher, before its coordinator sends a request. */
+    /** A data loop receives no message, and so does not use its dispatcher, before its coordinator sends a request. */
     private Coordinator createCoordinator(ReplicationSettings replication, Loop loop) {
         return new Coordinator(
                 ReplicationContext.createForProxy(replication, localProcess, view, clock, requestHealth),
@@ -204,7 +211,7 @@ public final class Proxy {
             }
             if (first) {
                 startProblem = "waiting for the time of two racks";
-                clock.start(Proxy.this::startServingIfTimeKnown);
+                clock.start(Proxy.this::connectIfTimeKnown);
             }
         }
     }

@@ -75,6 +75,10 @@ final class ProxyView implements ClusterView {
                 && !liveness.downIds().contains(id);
     }
 
+    boolean isUpReplica(Member member) {
+        return isUp(member.id()) && !member.state().isStandby();
+    }
+
     @Override
     public @Nullable SlotReport findSlotReport(NodeId id) {
         return liveness.slotReports().get(id);

@@ -128,6 +128,7 @@ final class NodeRuntime {
         BackupEndpoint backupEndpoint = resources.add(new BackupEndpoint(
                 TaskSettings.fitToHeap(options.getName(), heapBytes), node, localProcess, loops.getControlLoop()));
         node.getReadiness().addStartCondition(() -> !warmUp.isRunning(), "warming up");
+        node.getReadiness().addStartCondition(() -> !network.hasProxyBacklog(), "proxies are still connecting");
         node.getHealth().addCheck(warmUp::findProblem);
         network.setClusterView(node.getClusterView());
         respServer = new RespServer(

@@ -14,7 +14,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.ImmediateExecutor;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -100,13 +101,20 @@ final class ConnectionPool implements Transport {
 
     @Override
     public void send(Lane lane, NodeAddress destination, Message message) {
-        PeerConnection connection = outboundConnections.get(new Route(lane, destination));
-        if (connection == null) {
-            connection = openConnection(new Route(lane, destination));
-        }
+        PeerConnection connection = getConnection(new Route(lane, destination));
         sharedConnectionsByProcess
                 .getOrDefault(connection.getPeerProcessId(), connection)
                 .send(message);
+    }
+
+    @Override
+    public void prepareConnection(Lane lane, NodeAddress destination, Consumer<Boolean> onDone) {
+        var _ = getConnection(new Route(lane, destination)).getHandshakeEnd().thenAcceptAsync(onDone, loop);
+    }
+
+    private PeerConnection getConnection(Route route) {
+        PeerConnection connection = outboundConnections.get(route);
+        return connection == null ? openConnection(route) : connection;
     }
 
     /**
@@ -179,15 +187,7 @@ final class ConnectionPool implements Transport {
                         route.lane(), loopIndex, network.localProcess().isProxy()),
                 (channel, result) -> {
                     if (tls != null) {
-                        channel.pipeline()
-                                .addLast(tls.clientContext()
-                                        .newHandler(
-                                                channel.alloc(),
-                                                route.destination().host(),
-                                                address.getPort()));
-                        if (result.purpose().proxy()) {
-                            var _ = channel.write(Unpooled.wrappedBuffer(result.sessionProof()));
-                        }
+                        startClientTls(channel, tls, route.destination(), result);
                     }
                     network.disconnectedPeers().recordConnection(route.destination());
                     connection.startFrames();
@@ -207,17 +207,35 @@ final class ConnectionPool implements Transport {
         connection.attachChannel(bootstrap.connect(address).channel());
     }
 
+    private void startClientTls(
+            Channel channel, PeerNetworkSettings.Tls tls, NodeAddress destination, Handshake.Result handshake) {
+        boolean proxy = handshake.purpose().proxy();
+        Executor executor = proxy ? network.proxyHandshakes().createExecutor(channel) : ImmediateExecutor.INSTANCE;
+        channel.pipeline()
+                .addLast(tls.clientContext()
+                        .newHandler(channel.alloc(), destination.host(), destination.getPeerPort(), executor));
+        if (proxy) {
+            var _ = channel.write(Unpooled.wrappedBuffer(handshake.sessionProof()));
+        }
+    }
+
     /** Completes the handshake of an accepted channel that is now registered with this loop. */
     void acceptChannel(Channel channel, Handshake.Result handshake) {
         boolean proxy = handshake.purpose().proxy();
         var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(handshake.localProof()));
         PeerNetworkSettings.Tls tls = network.settings().tls().get();
-        if (tls != null) {
-            SslContext context = Objects.requireNonNull(proxy ? tls.proxyServerContext() : tls.serverContext());
-            channel.pipeline().addLast(context.newHandler(channel.alloc()));
-            if (proxy) {
-                channel.pipeline().addLast(new SessionProofCheck(handshake.sessionProof()));
-            }
+        if (tls != null && proxy) {
+            // The handshakes of thousands of proxies would stall this loop for seconds.
+            channel.pipeline()
+                    .addLast(
+                            Objects.requireNonNull(tls.proxyServerContext())
+                                    .newHandler(
+                                            channel.alloc(),
+                                            network.proxyHandshakes().createExecutor(channel)),
+                            new SessionProofCheck(handshake.sessionProof()));
+        } else if (tls != null) {
+            channel.pipeline()
+                    .addLast(Objects.requireNonNull(tls.serverContext()).newHandler(channel.alloc()));
         }
         PeerConnection connection = addConnection(handshake.purpose().lane(), _ -> {});
         if (proxy) {

@@ -19,6 +19,7 @@ public final class EventLoops implements AutoCloseable {
     public static final Class<? extends SocketChannel> SOCKET_CHANNEL = DirectSocketChannel.class;
     static final Class<? extends DatagramChannel> DATAGRAM_CHANNEL = NioDatagramChannel.class;
 
+    private final HandshakeExecutor proxyHandshakes;
     private final EventLoopGroup controlGroup;
     private final EventLoopGroup dataGroup;
     private final NettyEventLoop controlLoop;
@@ -26,6 +27,7 @@ public final class EventLoops implements AutoCloseable {
 
     /** Creates the loops. {@code fatalErrorHandler} receives what a task throws, and should stop the process. */
     public EventLoops(int dataLoopCount, Consumer<Throwable> fatalErrorHandler) {
+        proxyHandshakes = new HandshakeExecutor(Math.ceilDiv(dataLoopCount, 2));
         controlGroup = createGroup("control", 1);
         dataGroup = createGroup("data", dataLoopCount);
         controlLoop = new NettyEventLoop(controlGroup.next(), fatalErrorHandler);
@@ -39,6 +41,11 @@ public final class EventLoops implements AutoCloseable {
 
     public static EventLoopGroup createGroup(String name, int threadCount) {
         return new MultiThreadIoEventLoopGroup(threadCount, new DefaultThreadFactory(name), NioIoHandler.newFactory());
+    }
+
+    /** Returns the threads for TLS handshakes between proxies and nodes. They start on demand. */
+    HandshakeExecutor getProxyHandshakes() {
+        return proxyHandshakes;
     }
 
     public NettyEventLoop getControlLoop() {
@@ -59,5 +66,6 @@ public final class EventLoops implements AutoCloseable {
     public void close() {
         dataGroup.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
         controlGroup.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+        proxyHandshakes.close();
     }
 }

@@ -10,4 +10,5 @@ record NetworkContext(
         TransportMonitor monitor,
         DisconnectedPeers disconnectedPeers,
         LargeFrameBudget sendBudget,
-        LargeFrameBudget receiveBudget) {}
+        LargeFrameBudget receiveBudget,
+        HandshakeExecutor proxyHandshakes) {}

@@ -16,12 +16,14 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
     private final Consumer<Message> replyPath = this::send;
     private final Queue<ByteBuf> unsentFrames = new ArrayDeque<>(2);
     private final BiFunction<ProcessStamp, FeatureLevel, Sender> senderFactory = this::createSender;
+    private final CompletableFuture<Boolean> handshakeEnd = new CompletableFuture<>();
     private ProxyFlowControl.@Nullable Account proxyAccount;
     private @Nullable WireWriter openFrame;
     private FeatureLevel openFrameLevel = FeatureLevel.LATEST;
@@ -109,6 +112,11 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
         return lane;
     }
 
+    /** The result is true once frames can pass, and false if the connection has closed before. */
+    CompletableFuture<Boolean> getHandshakeEnd() {
+        return handshakeEnd;
+    }
+
     /** Returns null until a frame has arrived. */
     @Nullable
     Long getPeerProcessId() {
@@ -148,6 +156,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
             direct.setDirectInputSuspended(true);
             directChannel = direct;
         }
+        SslHandler tls = attachedChannel.pipeline().get(SslHandler.class);
+        var _ = (tls == null ? attachedChannel.newSucceededFuture() : tls.handshakeFuture())
+                .addListener(handshake -> handshakeEnd.complete(handshake.isSuccess()));
         flush();
     }
 
@@ -317,6 +328,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
             return;
         }
         closed = true;
+        handshakeEnd.complete(false);
         openFrame = null;
         for (ByteBuf frame = unsentFrames.poll(); frame != null; frame = unsentFrames.poll()) {
             releaseQueuedFrame(frame.readableBytes());

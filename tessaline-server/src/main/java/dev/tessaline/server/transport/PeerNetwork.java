@@ -49,7 +49,8 @@ public final class PeerNetwork implements PeerReachability {
                 new TransportMonitor(metrics),
                 new DisconnectedPeers(),
                 new LargeFrameBudget(settings.largeFrameLimitBytes()),
-                new LargeFrameBudget(settings.largeFrameLimitBytes()));
+                new LargeFrameBudget(settings.largeFrameLimitBytes()),
+                loops.getProxyHandshakes());
         long queueLimitBytes =
                 settings.queueLimitBytes() / (loops.getDataLoops().size() + 1);
         long proxyLimitBytes = Math.min(MAX_PROXY_STORE_BYTES, settings.queueLimitBytes() / 2)
@@ -108,6 +109,11 @@ public final class PeerNetwork implements PeerReachability {
     public void resetReconnectDelays() {
         controlPool.resetReconnectDelays();
         dataPools.forEach(ConnectionPool::resetReconnectDelays);
+    }
+
+    /** Returns whether proxies wait for TLS handshakes, and so cannot use this replica yet. Any thread may call this method. */
+    public boolean hasProxyBacklog() {
+        return network.proxyHandshakes().hasBacklog();
     }
 
     /** Returns whether any peer has had a client request for this process. Any thread may call this method. */

@@ -71,7 +71,8 @@ class PeerConnectionTest {
                 new TransportMonitor(Metrics.NONE),
                 new DisconnectedPeers(),
                 budget,
-                budget);
+                budget,
+                new HandshakeExecutor(1));
         var channel = new EmbeddedChannel();
         var _ = channel.close();
         try (EventLoops loops = new EventLoops(1, _ -> {})) {

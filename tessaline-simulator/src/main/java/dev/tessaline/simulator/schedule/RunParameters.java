@@ -41,6 +41,7 @@ record RunParameters(
 
     static RunParameters draw(RandomChoices random, RunKind kind) {
         return switch (kind) {
+            case PROXIES -> throw new IllegalArgumentException("kind must be a base kind, got " + kind);
             case GENERAL, FUTURE_TIMESTAMPS -> draw(random, RunProfile.draw(random), HealingSettings.DEFAULT);
             case CONTENTION -> drawContention(random);
             case HEALING ->

@@ -1,4 +1,4 @@
-package dev.tessaline.server.resp.limits;
+package dev.tessaline.server.transport;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
@@ -22,8 +22,12 @@ public final class HandshakeExecutor implements AutoCloseable {
     /** It includes the time in the queue. */
     private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(60);
 
+    private static final int MIN_BACKLOG_COUNT = 8;
+    private static final Duration BACKLOG_RETENTION = Duration.ofSeconds(1);
+
     private final ThreadPoolExecutor threads;
     private final AtomicLong handshakeCount = new AtomicLong();
+    private volatile long backlogEndNanos = System.nanoTime();
 
     public HandshakeExecutor(int threadCount) {
         threads = new ThreadPoolExecutor(
@@ -50,8 +54,16 @@ public final class HandshakeExecutor implements AutoCloseable {
         return step -> {
             Task task = new Task(priority.getAndSet(Long.MAX_VALUE), step);
             threads.execute(task);
+            if (threads.getQueue().size() >= MIN_BACKLOG_COUNT) {
+                backlogEndNanos = System.nanoTime() + BACKLOG_RETENTION.toNanos();
+            }
             var _ = channel.closeFuture().addListener(_ -> threads.remove(task));
         };
+    }
+
+    /** Returns whether handshakes have waited for each other in the last second. */
+    boolean hasBacklog() {
+        return threads.getQueue().size() >= MIN_BACKLOG_COUNT || System.nanoTime() - backlogEndNanos < 0;
     }
 
     @Override

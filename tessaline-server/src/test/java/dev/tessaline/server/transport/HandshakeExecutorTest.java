@@ -1,4 +1,4 @@
-package dev.tessaline.server.resp.limits;
+package dev.tessaline.server.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
