@@ -38,6 +38,14 @@ public interface RecordStore {
     boolean tryRead(RecordBuffer record, int maxValueBytes);
 
     /**
+     * Like {@link #tryRead}, for a request that arrived before this session's last {@link #prefetch}. The store may then rely on the
+     * age that its lease on the volume had during that call, which saves reading two clocks per key.
+     */
+    default boolean tryReadPrefetched(RecordBuffer record, int maxValueBytes) {
+        return tryRead(record, maxValueBytes);
+    }
+
+    /**
      * Like {@link #tryRead}, but may use the disk. Storage owns {@code record} until {@code completion} runs, in a later task.
      * The read fails if it has not started by {@code deadlineNanos}.
      */

@@ -65,6 +65,11 @@ final class StorageHealth {
         return permanentFailure.get() == null && (lease == null || lease.isValid());
     }
 
+    /** Like {@link #isReadable}, for a request that arrived before that method last returned true. */
+    boolean isStillReadable() {
+        return permanentFailure.get() == null && (lease == null || !lease.hasEndedEarly());
+    }
+
     void expireLease() {
         if (lease != null) {
             lease.expire();

@@ -63,6 +63,7 @@ final class StorageSession implements RecordStore, MetadataStore {
     private final Backend backend;
     private final BackgroundReader scanReader;
     private final RecordDatabase records;
+    private boolean usableAtPrefetch;
 
     StorageSession(EventLoop loop, Backend backend) {
         this(loop, backend, backend.scanReader());
@@ -78,6 +79,7 @@ final class StorageSession implements RecordStore, MetadataStore {
 
     @Override
     public void prefetch(long[] tokens, int count) {
+        usableAtPrefetch = isUsable();
         prefetcher.prefetchHeaders(tokens, count);
     }
 
@@ -89,6 +91,11 @@ final class StorageSession implements RecordStore, MetadataStore {
     @Override
     public boolean tryRead(RecordBuffer record, int maxValueBytes) {
         return isUsable() && records.tryRead(record, maxValueBytes);
+    }
+
+    @Override
+    public boolean tryReadPrefetched(RecordBuffer record, int maxValueBytes) {
+        return usableAtPrefetch && backend.health().isStillReadable() && records.tryRead(record, maxValueBytes);
     }
 
     @Override

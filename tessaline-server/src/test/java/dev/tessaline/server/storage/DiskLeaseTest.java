@@ -41,9 +41,13 @@ class DiskLeaseTest {
             ChangeCursor cursor = store.session.getChangeCursor();
             try (var _ = new FileSizeLimit(0)) {
                 assertThat(store.read(RECORD.key())).isEqualTo(RECORD.value());
+                prefetchRecord(store);
+                assertThat(tryReadPrefetched(store)).isTrue();
                 monotonicSeconds = monotonicAge;
                 wallSeconds = wallAge;
 
+                prefetchRecord(store);
+                assertThat(tryReadPrefetched(store)).isFalse();
                 assertThat(store.session.tryRead(RecordBuffer.of(RECORD.key(), null), 0))
                         .isFalse();
                 assertThatThrownBy(() -> store.read(RECORD.key())).hasMessageContaining("on another machine");
@@ -64,8 +68,10 @@ class DiskLeaseTest {
             store.session.expireLease();
             assertThat(store.read(RECORD.key())).isEqualTo(RECORD.value());
             try (var _ = new FileSizeLimit(0)) {
+                prefetchRecord(store);
                 store.session.expireLease();
 
+                assertThat(tryReadPrefetched(store)).isFalse();
                 assertThatThrownBy(() -> store.read(RECORD.key())).hasMessageContaining("on another machine");
             }
 
@@ -131,6 +137,14 @@ class DiskLeaseTest {
 
     private void overwriteLease(byte[] contents) throws IOException {
         Files.write(directory.resolve("LEASE"), contents, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+    }
+
+    private static void prefetchRecord(TestStore store) {
+        store.session.prefetch(new long[] {RECORD.key().getToken()}, 1);
+    }
+
+    private static boolean tryReadPrefetched(TestStore store) {
+        return store.session.tryReadPrefetched(RecordBuffer.of(RECORD.key(), null), 0);
     }
 
     private TestStore openStore() throws IOException {

@@ -203,7 +203,7 @@ final class StorageBenchmark {
         }
         store.session.prefetch(tokens, BATCH_SIZE);
         for (RecordBuffer record : readBuffers) {
-            if (store.session.tryRead(record, maxValueBytes)) {
+            if (store.session.tryReadPrefetched(record, maxValueBytes)) {
                 exitOnFailure(records.findMismatch(record, maxValueBytes));
                 continue;
             }

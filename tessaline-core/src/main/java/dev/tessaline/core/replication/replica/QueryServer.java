@@ -59,7 +59,8 @@ final class QueryServer {
 
     /**
      * Reads the record that a query or a prepare asks for into the next reply, and returns the status of that. After
-     * DEFERRED, another reply follows under the state of {@code attempt}.
+     * DEFERRED, another reply follows under the state of {@code attempt}. The caller has called {@link RecordStore#prefetch} since
+     * {@code query} arrived.
      */
     ReplyStatus readRecord(
             ReplicaRequest query, ReplyBuilder.Attempt attempt, long deadlineNanos, ReplyReceiver receiver) {
@@ -104,8 +105,8 @@ final class QueryServer {
         long replicatedRound = purgeFence.getReplicatedRound(query.getToken());
         RecordBuffer found = replies.getReply().getRecord();
         found.copyKey(query.getRecord());
-        boolean complete = store.tryRead(found, getFirstReadBytes(query))
-                && (!needsSecondRead(query, found) || store.tryRead(found, query.getMaxValueBytes()));
+        boolean complete = store.tryReadPrefetched(found, getFirstReadBytes(query))
+                && (!needsSecondRead(query, found) || store.tryReadPrefetched(found, query.getMaxValueBytes()));
         return complete ? selectStatus(query, found, replicatedRound) : ReplyStatus.DEFERRED;
     }
 

@@ -103,8 +103,16 @@ public final class DiskLease implements Closeable {
         Time renewal = renewalTime;
         return clock.getTimeNanos() - renewal.monotonicNanos() <= LIFETIME_NANOS
                 && clock.getWallTimeMicros() - renewal.wallMicros() <= LIFETIME_NANOS / 1000
-                && renewal.expiryCount() == expiryCount.get()
-                && !revoked;
+                && !hasEndedEarly(renewal);
+    }
+
+    /** Returns whether the lease has been expired or revoked, whatever its age. */
+    public boolean hasEndedEarly() {
+        return hasEndedEarly(renewalTime);
+    }
+
+    private boolean hasEndedEarly(Time renewal) {
+        return renewal.expiryCount() != expiryCount.get() || revoked;
     }
 
     /** Ends the lease until a probe has succeeded that starts after this call. It does not block. */
