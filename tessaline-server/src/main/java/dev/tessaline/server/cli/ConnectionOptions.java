@@ -36,24 +36,28 @@ final class ConnectionOptions {
     /** Reads the files on the first call only, because one may be a pipe. Thread-safe. */
     synchronized ClientSettings createSettings() {
         if (settings == null) {
-            settings = new ClientSettings(credentialOptions.loadCredentials(System.getenv()), createTlsSocketFactory());
+            settings = new ClientSettings(
+                    credentialOptions.loadCredentials(System.getenv()),
+                    createTlsSocketFactory(tlsEnabled, "--tls-ca-file", authorityFile));
         }
         return settings;
     }
 
-    private @Nullable SSLSocketFactory createTlsSocketFactory() {
+    /** {@code flag} names {@code authorityFile} in errors. Returns null for plain text. */
+    static @Nullable SSLSocketFactory createTlsSocketFactory(
+            boolean tlsEnabled, String flag, @Nullable Path authorityFile) {
         if (authorityFile == null) {
             return tlsEnabled ? (SSLSocketFactory) SSLSocketFactory.getDefault() : null;
         }
         try {
             var context = (JdkSslContext) SslContextBuilder.forClient()
                     .sslProvider(SslProvider.JDK)
-                    .trustManager(PemFiles.readCertificates("--tls-ca-file", authorityFile))
+                    .trustManager(PemFiles.readCertificates(flag, authorityFile))
                     .build();
             return context.context().getSocketFactory();
         } catch (SSLException | IllegalArgumentException failure) {
             throw new ConfigurationException(
-                    "--tls-ca-file %s contains no PEM certificate".formatted(authorityFile), failure);
+                    "%s %s contains no PEM certificate".formatted(flag, authorityFile), failure);
         }
     }
 }

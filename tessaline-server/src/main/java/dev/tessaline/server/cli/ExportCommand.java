@@ -1,9 +1,9 @@
 package dev.tessaline.server.cli;
 
 import dev.tessaline.server.config.TextFiles;
-import dev.tessaline.server.jsonlines.Exporter;
-import dev.tessaline.server.jsonlines.TransferProgress;
-import dev.tessaline.server.jsonlines.TransferSettings;
+import dev.tessaline.server.exchange.Exporter;
+import dev.tessaline.server.exchange.TransferProgress;
+import dev.tessaline.server.exchange.TransferSettings;
 import dev.tessaline.server.storage.directory.DurableFiles;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -15,7 +15,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "export", description = "Write every key of the cluster as JSON Lines.")
-final class ExportCommand extends JsonLinesCommand {
+final class ExportCommand extends ExchangeCommand {
     @Parameters(paramLabel = "FILE", arity = "0..1", description = "Output file. Default: standard output.")
     private Path file = STANDARD_STREAM;
 

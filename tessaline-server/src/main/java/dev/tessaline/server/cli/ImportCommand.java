@@ -6,9 +6,9 @@ import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.server.client.ClientException;
 import dev.tessaline.server.client.NodeClient;
 import dev.tessaline.server.config.TextFiles;
-import dev.tessaline.server.jsonlines.Importer;
-import dev.tessaline.server.jsonlines.TransferProgress;
-import dev.tessaline.server.jsonlines.TransferSettings;
+import dev.tessaline.server.exchange.Importer;
+import dev.tessaline.server.exchange.TransferProgress;
+import dev.tessaline.server.exchange.TransferSettings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
         name = "import",
         description =
                 "Store the keys of a JSON Lines file, replacing existing values. A record with an event time does not replace a later value.")
-final class ImportCommand extends JsonLinesCommand {
+final class ImportCommand extends ExchangeCommand {
     private static final int RELEASE_CHECK_TIMEOUT_MILLIS = 2000;
     private static final Pattern OLD_RELEASE = Pattern.compile("tessaline_version:0\\.[0-6]\\.");
 
@@ -35,8 +35,7 @@ final class ImportCommand extends JsonLinesCommand {
 
     @Override
     void transferRecords(TransferSettings settings, TransferProgress progress) throws InterruptedException {
-        settings.addresses().forEach(address -> checkAvailableHost(address, settings));
-        settings.cluster().setAdditionalCheck(ImportCommand::checkRelease);
+        requireCurrentRelease(settings);
         try (InputStream input = file.equals(STANDARD_STREAM) ? System.in : Files.newInputStream(file)) {
             Importer.importRecords(settings, input, progress);
         } catch (IOException failure) {
@@ -48,6 +47,11 @@ final class ImportCommand extends JsonLinesCommand {
     }
 
     /** An upgraded node refuses an import during the upgrade, but an older one would store hidden records. */
+    static void requireCurrentRelease(TransferSettings settings) {
+        settings.addresses().forEach(address -> checkAvailableHost(address, settings));
+        settings.cluster().setAdditionalCheck(ImportCommand::checkRelease);
+    }
+
     private static void checkRelease(NodeClient client) {
         String info = new String((byte[]) Objects.requireNonNull(client.executeCommand("INFO", "server")), UTF_8);
         if (OLD_RELEASE.matcher(info).find()) {

@@ -53,6 +53,7 @@ public final class Main {
             BackupCommand.class,
             ExportCommand.class,
             ImportCommand.class,
+            ImportRedisCommand.class,
             InspectCommand.class);
 
     @Option(

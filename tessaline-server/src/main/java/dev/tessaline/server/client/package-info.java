@@ -1,4 +1,4 @@
-/** The command line's blocking connection to a node's client port, over Jedis. */
+/** The command line's blocking connections, over Jedis: to a node's client port, or to a Redis that it imports. */
 @NullMarked
 package dev.tessaline.server.client;
 

@@ -6,7 +6,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Loads a secret from a value, a file or the environment. */
-final class SecretFiles {
+public final class SecretFiles {
     /** The old and the new secret of a rotation. */
     private static final int MAX_SECRETS_PER_FILE = 2;
 
@@ -20,7 +20,7 @@ final class SecretFiles {
 
     private SecretFiles() {}
 
-    static List<String> loadSecrets(
+    public static List<String> loadSecrets(
             String flag, @Nullable String value, @Nullable Path file, @Nullable String environmentValue) {
         if (value != null && file != null) {
             throw new ConfigurationException("%s and %s-file are both set; keep one".formatted(flag, flag));

@@ -1,4 +1,4 @@
-package dev.tessaline.server.jsonlines;
+package dev.tessaline.server.exchange;
 
 import dev.tessaline.server.client.RetryingPipeline;
 import java.io.IOException;
@@ -16,8 +16,7 @@ public final class Importer {
             throws IOException, InterruptedException {
         var reader = new JsonLinesReader(input);
         ImportTimeFilter timeFilter = ImportTimeFilter.fetchFromCluster(settings, progress);
-        try (ParallelPipelines writers = new ParallelPipelines(
-                settings, (command, reply) -> countReply(command, reply, progress), ExportedRecord::confirmTicket)) {
+        try (ParallelPipelines writers = createWriters(settings, progress)) {
             for (ExportedRecord record = readRecord(reader, writers);
                     record != null;
                     record = readRecord(reader, writers)) {
@@ -30,9 +29,15 @@ public final class Importer {
         }
     }
 
+    /** Returns pipelines for the commands of {@link ExportedRecord#toCommand}. */
+    static ParallelPipelines createWriters(TransferSettings settings, TransferProgress progress) {
+        return new ParallelPipelines(
+                settings, (command, reply) -> countReply(command, reply, progress), ExportedRecord::confirmTicket);
+    }
+
     private static void countReply(List<byte[]> command, @Nullable Object reply, TransferProgress progress) {
         if (reply instanceof Long restoredCount && restoredCount == 0) {
-            progress.countSupersededRecord();
+            progress.countSkippedRecord("with a later value in the cluster");
         } else {
             progress.countRecord(
                     RetryingPipeline.estimateSizeBytes(command) - command.get(ExportedRecord.TICKET_INDEX).length);

@@ -6,8 +6,8 @@ import dev.tessaline.server.client.ClusterIdentity;
 import dev.tessaline.server.client.NodeClient;
 import dev.tessaline.server.config.AddressConverter;
 import dev.tessaline.server.config.NodeOptions;
-import dev.tessaline.server.jsonlines.TransferProgress;
-import dev.tessaline.server.jsonlines.TransferSettings;
+import dev.tessaline.server.exchange.TransferProgress;
+import dev.tessaline.server.exchange.TransferSettings;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,8 +19,8 @@ import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The flags and progress reports that {@code export} and {@code import} share. */
-abstract class JsonLinesCommand implements Callable<Integer> {
+/** The flags and progress reports that {@code export}, {@code import} and {@code import-redis} share. */
+abstract class ExchangeCommand implements Callable<Integer> {
     /** The file name that denotes standard input or standard output. */
     static final Path STANDARD_STREAM = Path.of("-");
 
@@ -49,7 +49,7 @@ abstract class JsonLinesCommand implements Callable<Integer> {
 
     private final String progressPrefix;
 
-    JsonLinesCommand(String progressPrefix) {
+    ExchangeCommand(String progressPrefix) {
         this.progressPrefix = progressPrefix;
     }
 

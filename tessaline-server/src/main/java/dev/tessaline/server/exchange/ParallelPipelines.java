@@ -1,4 +1,4 @@
-package dev.tessaline.server.jsonlines;
+package dev.tessaline.server.exchange;
 
 import dev.tessaline.server.client.ClientException;
 import dev.tessaline.server.client.RetryingPipeline;
@@ -30,7 +30,7 @@ final class ParallelPipelines implements AutoCloseable {
     private static final int BATCH_BYTES = 256 << 10;
 
     /** The default eight connections then use half of the requests that a congested data loop admits, and clients keep the rest. */
-    private static final int BATCH_COMMAND_COUNT = 128;
+    static final int BATCH_COMMAND_COUNT = 128;
 
     private final List<Worker> workers = new ArrayList<>();
     private final ReplyHandler handler;
@@ -46,10 +46,6 @@ final class ParallelPipelines implements AutoCloseable {
     private record Submission(List<byte[]> command, OptionalLong lineNumber) {}
 
     /** Creates the pipelines. {@code handler} is called from several threads. */
-    ParallelPipelines(TransferSettings settings, ReplyHandler handler) {
-        this(settings, handler, (_, _) -> Optional.empty());
-    }
-
     ParallelPipelines(TransferSettings settings, ReplyHandler handler, RepetitionRule repetitionRule) {
         this.handler = handler;
         this.repetitionRule = repetitionRule;

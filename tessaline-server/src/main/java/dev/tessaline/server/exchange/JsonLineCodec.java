@@ -1,4 +1,4 @@
-package dev.tessaline.server.jsonlines;
+package dev.tessaline.server.exchange;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -63,6 +63,15 @@ final class JsonLineCodec {
         writeTime(writer, EXPIRES_AT, record.expiresAtMillis());
         writeTime(writer, EVENT_TIME, hash ? ExportedRecord.ABSENT : record.eventTimeMillis());
         writer.endObject();
+        return line.append('\n').toString().getBytes(UTF_8);
+    }
+
+    /** Returns a line that names {@code key} as {@link #encodeLine} does, with the {@code reason} why it was skipped. */
+    static byte[] encodeSkippedKey(byte[] key, String reason) throws IOException {
+        StringWriter line = new StringWriter();
+        JsonWriter writer = new JsonWriter(line).beginObject();
+        writeBytes(writer, KEY, key);
+        writer.name("skipped").value(reason).endObject();
         return line.append('\n').toString().getBytes(UTF_8);
     }
 

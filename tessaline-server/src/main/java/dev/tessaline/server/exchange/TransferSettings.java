@@ -1,4 +1,4 @@
-package dev.tessaline.server.jsonlines;
+package dev.tessaline.server.exchange;
 
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.server.client.ClientSettings;

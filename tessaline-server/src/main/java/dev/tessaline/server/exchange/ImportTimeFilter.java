@@ -1,4 +1,4 @@
-package dev.tessaline.server.jsonlines;
+package dev.tessaline.server.exchange;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -38,7 +38,7 @@ final class ImportTimeFilter {
     ExportedRecord filterRecord(ExportedRecord record, long lineNumber) {
         long nowMillis = getTimeMillis();
         if (record.isExpired(nowMillis)) {
-            progress.countExpiredRecord();
+            progress.countSkippedRecord("expired");
             return null;
         }
         // The commands accept such times, so an export can contain them, and must import.
@@ -57,7 +57,7 @@ final class ImportTimeFilter {
         return record.withEventTime(nowMillis);
     }
 
-    private long getTimeMillis() {
+    long getTimeMillis() {
         return startMillis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     }
 

@@ -1,4 +1,4 @@
-package dev.tessaline.server.jsonlines;
+package dev.tessaline.server.exchange;
 
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.store.HashFields;

@@ -1,0 +1,88 @@
+package dev.tessaline.server.exchange;
+
+import dev.tessaline.server.client.RedisConnection;
+import dev.tessaline.server.client.RedisSource;
+import dev.tessaline.server.client.RedisTopology;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.OptionalLong;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+
+/** Copies the strings and hashes of a running Redis or Valkey. It changes nothing there, and can be repeated. */
+public final class RedisImporter implements RedisKeyReader.Receiver {
+    private static final Pattern DATABASE_LINE = Pattern.compile("(?m)^db(\\d+):keys=(\\d+)");
+
+    private final ParallelPipelines writers;
+    private final OutputStream skippedKeys;
+    private final TransferProgress progress;
+    private long invalidKeyCount;
+
+    private RedisImporter(ParallelPipelines writers, OutputStream skippedKeys, TransferProgress progress) {
+        this.writers = writers;
+        this.skippedKeys = skippedKeys;
+        this.progress = progress;
+    }
+
+    /** Writes a JSON line to {@code skippedKeys} for each key that it skips, and returns how many are strings or hashes. */
+    public static long importKeys(
+            RedisSource source, TransferSettings settings, OutputStream skippedKeys, TransferProgress progress)
+            throws IOException, InterruptedException {
+        RedisTopology topology = fetchTopology(source);
+        ImportTimeFilter clusterTime = ImportTimeFilter.fetchFromCluster(settings, progress);
+        try (ParallelPipelines writers = Importer.createWriters(settings, progress)) {
+            var importer = new RedisImporter(writers, skippedKeys, progress);
+            for (String server : topology.servers()) {
+                try (var connection = new RedisConnection(source, server)) {
+                    warnOfOtherDatabases(source, connection, progress);
+                    new RedisKeyReader(connection, clusterTime::getTimeMillis, importer).readKeys(source.keyPattern());
+                }
+            }
+            writers.awaitCompletion();
+            if (!fetchTopology(source).equals(topology)) {
+                throw new IOException("some keys may be missing, because " + RedisTopology.CHANGE_ADVICE);
+            }
+            return importer.invalidKeyCount;
+        }
+    }
+
+    private static RedisTopology fetchTopology(RedisSource source) throws IOException {
+        try (var seed = new RedisConnection(source, source.address())) {
+            if (seed.executeTextCommand("INFO", "server").contains("tessaline_version:")) {
+                throw new IOException("--source is a Tessaline cluster; use export and import, which keep event times");
+            }
+            return RedisTopology.fetchTopology(source, seed);
+        }
+    }
+
+    private static void warnOfOtherDatabases(RedisSource source, RedisConnection connection, TransferProgress progress)
+            throws IOException {
+        for (MatchResult line : DATABASE_LINE
+                .matcher(connection.executeTextCommand("INFO", "keyspace"))
+                .results()
+                .toList()) {
+            if (Integer.parseInt(line.group(1)) != source.databaseIndex()) {
+                progress.addWarning("database %s of %s has %s keys, which are not copied; see --source-db"
+                        .formatted(line.group(1), connection.getAddress(), line.group(2)));
+            }
+        }
+    }
+
+    @Override
+    public void acceptRecord(ExportedRecord record) throws IOException, InterruptedException {
+        writers.submitCommand(record.toCommand(), OptionalLong.empty());
+    }
+
+    @Override
+    public void acceptOtherType(byte[] key, String typeName) throws IOException {
+        progress.countSkippedRecord("of type " + typeName);
+        skippedKeys.write(JsonLineCodec.encodeSkippedKey(key, "its type is " + typeName));
+    }
+
+    @Override
+    public void acceptInvalidKey(byte[] key, String reason) throws IOException {
+        invalidKeyCount++;
+        progress.countSkippedRecord("beyond a limit");
+        skippedKeys.write(JsonLineCodec.encodeSkippedKey(key, reason));
+    }
+}
