@@ -6,9 +6,6 @@ import dev.tessaline.core.liveness.MembershipService;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;
-import dev.tessaline.core.ring.NodeTokens;
-import dev.tessaline.core.ring.TokenAllocator;
-import dev.tessaline.core.ring.TokenSetAllocator;
 import dev.tessaline.core.runtime.Metrics;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,16 +37,21 @@ final class HealingInitiator {
     /** The evidence of a witness lags behind the DOWN verdict by less than this. */
     private static final Duration BLOCKED_THRESHOLD = Duration.ofSeconds(15);
 
+    /** A competing spare that wins the tokens may be about to release them itself, which would leave them vacant. */
+    private static final int MIN_LOST_CHECK_COUNT = 20;
+
     private final HealingContext context;
     private final MembershipService membership;
     private final HealingPolicy policy;
     private final ConsentClient consent;
-    private final int tokenLimit;
+
     private final Metrics.Counter startedCount;
     private final Map<NodeId, Attempt> attemptsBySubject = new TreeMap<>();
 
     /** Whether a check is scheduled, or a step is running that schedules one. */
     private boolean active;
+
+    private int lostCheckCount;
 
     private static final class Attempt {
         final long dueNanos;
@@ -64,12 +66,12 @@ final class HealingInitiator {
         }
     }
 
-    HealingInitiator(HealingContext context, HealingPolicy policy, int tokenLimit) {
+    HealingInitiator(HealingContext context, HealingPolicy policy) {
         this.context = context;
         this.membership = context.membership();
         this.policy = policy;
         this.consent = new ConsentClient(context, policy);
-        this.tokenLimit = tokenLimit;
+
         this.startedCount = context.environment()
                 .metrics()
                 .registerCounter("healing_started", "Members that this node has excluded");
@@ -80,7 +82,6 @@ final class HealingInitiator {
         Member local = context.getLocalMember();
         if (!active
                 && (local.isSuccessor()
-                        || isInEmptyRack(local)
                         || policy.getSubjects().stream().anyMatch(subject -> subject.rack() == local.rack()))) {
             scheduleCheck(CHECK_INTERVAL);
         } else if (!active) {
@@ -114,12 +115,15 @@ final class HealingInitiator {
         Member local = context.getLocalMember();
         Member predecessor = local.findRemainingPredecessor(membership);
         List<Member> dueSubjects = updateAttempts(local);
+        boolean lost = predecessor == null
+                && local.isSuccessor()
+                && membership.getTokenMap().hasLostTokens(local.id());
+        lostCheckCount = lost ? lostCheckCount + 1 : 0;
         if (predecessor != null) {
             finishReplacement(predecessor);
-        } else if (local.isSuccessor() && membership.getTokenMap().hasLostTokens(local.id())) {
+        } else if (lostCheckCount >= MIN_LOST_CHECK_COUNT) {
             releaseTokens("another node has taken them");
-        } else if (isInEmptyRack(local)) {
-            joinEmptyRack(local);
+
         } else if (!dueSubjects.isEmpty()) {
             beginExclusion(dueSubjects.getFirst(), policy.isSpreading(local, dueSubjects.getFirst()));
         } else {
@@ -223,22 +227,6 @@ final class HealingInitiator {
         context.environment().log().info("releasing the inherited tokens: " + cause);
         membership.publishChange(
                 local -> local.isSuccessor() ? local.withState(NodeState.OUT) : local,
-                _ -> scheduleCheck(RETRY_INTERVAL));
-    }
-
-    private boolean isInEmptyRack(Member local) {
-        return local.state().isStandby() && membership.getTokenMap().getNodeCount(local.rack()) == 0;
-    }
-
-    /** Concurrent departures can leave a rack with standby members alone, and then no range has a target in it. */
-    private void joinEmptyRack(Member local) {
-        TokenSetAllocator allocator = new TokenSetAllocator(membership.getMembers(), local.rack(), tokenLimit);
-        NodeTokens tokens = allocator.isRackGrouped()
-                ? allocator.chooseSets(1)
-                : TokenAllocator.chooseTokens(membership.getTokenMap(), local.id(), local.rack(), tokenLimit);
-        context.environment().log().info("joining, because no member of this rack has tokens");
-        membership.publishChange(
-                member -> member.state().isStandby() ? member.joinWith(tokens) : member,
                 _ -> scheduleCheck(RETRY_INTERVAL));
     }
 }

@@ -18,13 +18,12 @@ public final class HealingService {
     private final ConsentServer consentServer;
     private final HealingInitiator initiator;
 
-    /** {@code tokenLimit} is the node's {@code --tokens}. */
-    public HealingService(HealingContext context, PublishedRanges publishedRanges, LocalHealth health, int tokenLimit) {
+    public HealingService(HealingContext context, PublishedRanges publishedRanges, LocalHealth health) {
         this.context = context;
         this.membership = context.membership();
         this.policy = new HealingPolicy(context);
         this.consentServer = new ConsentServer(context, policy, publishedRanges, health);
-        this.initiator = new HealingInitiator(context, policy, tokenLimit);
+        this.initiator = new HealingInitiator(context, policy);
         health.addCheck(initiator::findBlockedAttempt);
     }
 

@@ -115,11 +115,6 @@ public record Member(
         return withPlacement(state, tokens, version + 1, newHealing);
     }
 
-    /** Returns the next version of this standby member, which joins with {@code newTokens}. */
-    public Member joinWith(NodeTokens newTokens) {
-        return withPlacement(NodeState.JOINING, newTokens, version + 1, healing);
-    }
-
     /** Returns the next version of this standby member, which joins with the tokens of {@code predecessor}. */
     public Member succeed(Member predecessor) {
         return withPlacement(

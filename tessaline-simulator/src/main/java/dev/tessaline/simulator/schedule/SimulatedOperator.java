@@ -251,9 +251,7 @@ final class SimulatedOperator {
                             .allMatch(node -> node.isMember()
                                     && !node.getMember().state().isStaying()
                                     && !node.getMember().state().isDeparted())
-                    && (rackNodes.isEmpty()
-                            || rackNodes.stream()
-                                    .anyMatch(node -> node.getMember().state() == NodeState.LEAVING))) {
+                    && (rackNodes.isEmpty() || rackNodes.stream().anyMatch(SimulatedOperator::awaitsNewNode))) {
                 addNode(rack);
             }
         }
@@ -292,6 +290,14 @@ final class SimulatedOperator {
         return state.role() == Role.OWNER
                 && (state.descriptor().isFenced(rack)
                         || (!state.voting() && epoch.sequence() == 0 && epoch.isAbove(Epoch.GENESIS)));
+    }
+
+    /** A spare takes only the tokens of a dead member, so it does not help a rack that has none to take. */
+    private static boolean awaitsNewNode(SimulatedNode node) {
+        return node.getMember().state() == NodeState.LEAVING
+                || node.getView().getMembers().stream()
+                        .noneMatch(member -> member.rack() == node.getRack()
+                                && member.state().isStaying());
     }
 
     /** A joiner with a weight is rejected by a seed for which this is false. */

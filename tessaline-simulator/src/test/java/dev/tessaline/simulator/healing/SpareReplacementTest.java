@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessaline.core.healing.HealingSettings;
 import dev.tessaline.core.healing.HealingWait;
 import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.node.context.NodeMessages;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ownership.message.OwnershipRpc;
@@ -22,7 +23,6 @@ import dev.tessaline.core.ring.NodeTokens;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.store.Key;
-import dev.tessaline.core.wire.Empty;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
@@ -409,19 +409,24 @@ class SpareReplacementTest {
     }
 
     @Test
-    void spareJoinsARackThatHasLostAllItsOtherMembers() {
-        HealingScenario scenario = new HealingScenario(6);
+    void nodeThatLearnsOfItsExclusionBeforeItsSuccessorTakesNoTokens() {
+        HealingScenario scenario = new HealingScenario(3);
         SimulatedNode spare = scenario.addSpare(0);
-        scenario.cluster.getNode("a1").retire();
-        scenario.cluster.getNode("a2").retire();
-        scenario.cluster.runFor(Duration.ofSeconds(15));
+        SimulatedNode node = scenario.ownerA;
+        node.crash();
+        scenario.awaitState(spare, NodeState.NORMAL);
+        NetworkRule gossipBlock = scenario.cluster
+                .getNetwork()
+                .drop(packet -> packet.destination().equals(node.getHost())
+                        && packet.lane() == Lane.DATAGRAM
+                        && packet.requestType() != NodeMessages.GET_PROGRESS.type());
 
-        scenario.cluster.runCommand("remove both", callback -> {
-            scenario.ownerB.getAdmin().removeMember("a1", _ -> {});
-            scenario.ownerC.getAdmin().removeMember("a2", _ -> callback.onSuccess(Empty.INSTANCE));
-        });
+        node.start();
+        scenario.awaitState(node, NodeState.OUT);
+        scenario.cluster.runFor(Duration.ofSeconds(3));
+        gossipBlock.remove();
 
         scenario.verifyFinalState();
-        assertThat(spare.getStates().findRanges(ReplicaState::voting)).isEqualTo(RangeSet.ALL);
+        assertThat(node.getMember().state()).isEqualTo(NodeState.SPARE);
     }
 }

@@ -157,8 +157,7 @@ public final class NodeServices {
                 new HealingContext(
                         settings.healing(), environment, context.rpc(), context.localProcess(), membership, peers),
                 publishedRanges,
-                health,
-                context.settings().tokenLimit());
+                health);
         proxies = new ProxyService(environment, context.rpc(), context.localProcess(), membership);
         health.addOptionalMeasure(
                 Measure.PROXY_COUNT,
