@@ -116,3 +116,27 @@ test("does not show a leaver that stops early as finished", async () => {
   await page.getByText("its leave is unfinished").waitFor();
   assert.match(await page.textContent("#verdict-detail"), /at 5%/);
 });
+
+test("shows spares, a countdown and a replacement, and counts no standby node", async () => {
+  const status = structuredClone(liveStatus);
+  const [excluded, successor, dead, spare] = status.nodes;
+  Object.assign(excluded, { state: "OUT", liveness: "DOWN", ownership: 0 });
+  Object.assign(successor, { state: "JOINING", progress: { fraction: 0.41, moved_bytes: 62e9 } });
+  Object.assign(dead, { liveness: "DOWN" });
+  Object.assign(spare, { state: "SPARE", ownership: 0 });
+  Object.assign(status.healing, {
+    spare_counts: { [spare.rack]: 1 },
+    replacements: [{ successor: successor.name, predecessor: excluded.name }],
+    outages: [{ node: dead.name, down_seconds: 75, description: "a spare replaces it in 3 min" }],
+  });
+  const page = await openPage(url, { status });
+  assert.match(await page.textContent("#healing-summary"), new RegExp(`^on; spares: 1 in rack ${spare.rack}`));
+  assert.deepEqual(await page.locator("#healing-cases li").allTextContents(), [
+    `${successor.name} is replacing ${excluded.name}: 41%`,
+    `${dead.name} has been down for 75 s; a spare replaces it in 3 min`,
+  ]);
+  assert.match(await page.textContent("#summary"), /Nodes up3 of 4/);
+  assert.equal(await page.locator(".tile.standby").count(), 2);
+  assert.equal(await page.locator(".tile.down").count(), 1);
+  await saveScreenshot(page, "healing");
+});
