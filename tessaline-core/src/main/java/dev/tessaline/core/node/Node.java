@@ -83,7 +83,7 @@ public final class Node {
     public void announceStop() {
         if (lifecycle.isStarted()) {
             peerProgress.persistChanges(services.getMembership());
-            services.getMembership().announceStop();
+            services.announceStop();
         }
     }
 

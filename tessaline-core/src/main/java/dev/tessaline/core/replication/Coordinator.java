@@ -79,6 +79,11 @@ public final class Coordinator implements KeyValueService {
         }
     }
 
+    /** Makes the other coordinators choose another home before this process stops. Any thread may call this method. */
+    public void stopAcceptingForwardedBatches() {
+        forwardServer.stopTickets();
+    }
+
     @Override
     public Duration getMaxEventTimeLead() {
         return operations.timeAdmission().getMaxEventTimeLead();

@@ -37,6 +37,7 @@ final class ForwardServer {
     private final ForwardedRequests.Context requestContext;
     private final Map<Long, SenderState> senders = new HashMap<>();
     private List<ForwardServer> servers = List.of(this);
+    private volatile boolean stopping;
 
     /** A batch that has started. It has requests while it runs, and then results if those are kept. */
     private record Entry(@Nullable ForwardedRequests requests, ForwardedBatch.@Nullable Results results) {}
@@ -71,6 +72,10 @@ final class ForwardServer {
         dispatcher.register(ForwardedBatch.TYPE, ForwardedBatch::decode, this::handleBatch);
     }
 
+    void stopTickets() {
+        stopping = true;
+    }
+
     boolean isServerOf(long token) {
         return equals(getServer(token));
     }
@@ -80,12 +85,12 @@ final class ForwardServer {
         return servers.get(Math.floorMod(token >>> Byte.SIZE, servers.size()));
     }
 
-    /** A node that accepts no slots is starting, stopping or overloaded. */
+    /** A node that accepts no slots is starting or overloaded. */
     private void handleProbe(Sender sender, ForwardTicket.Probe probe) {
         TimeBounds now = context.clusterClock().getTime();
         SlotReport report =
                 context.cluster().findSlotReport(context.localProcess().getNodeId());
-        if (now.isExact() && (report == null || report.share() > 0)) {
+        if (!stopping && now.isExact() && (report == null || report.share() > 0)) {
             sender.reply(new ForwardTicket(
                     probe.probeId(),
                     context.localProcess().getProcessId(),

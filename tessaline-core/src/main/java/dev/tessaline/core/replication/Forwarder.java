@@ -111,8 +111,9 @@ final class Forwarder {
         return true;
     }
 
+    /** A probe must end before the time for queries does. */
     private HomeSelector.@Nullable Home selectOtherHome(ProposalOperation operation) {
-        if (operation.getQueryDeadlineNanos() - rounds.getTimeNanos() < 2 * timeoutNanos / REPLY_TIME_DIVISOR) {
+        if (operation.getQueryDeadlineNanos() - rounds.getTimeNanos() < rounds.getMaxHedgeDelayNanos()) {
             return null;
         }
         long token = operation.batch.getKey().getToken();
@@ -179,21 +180,30 @@ final class Forwarder {
             forwardedRequests.add(operation.batch.countRequests());
             if (readOnly) {
                 home.send(message);
-                timer = rounds.getLoop().schedule(homes.getProbeTimeout(), this::checkReads);
+                scheduleReadCheck();
             } else {
                 sendWrites();
             }
         }
 
+        private void scheduleReadCheck() {
+            long delayNanos = Math.min(homes.getProbeTimeout().toNanos(), timeoutNanos / RESEND_DELAY_DIVISOR);
+            timer = rounds.getLoop().schedule(Duration.ofNanos(delayNanos), this::checkReads);
+        }
+
         private void checkReads() {
+            if (rounds.getTimeNanos() - startNanos >= timeoutNanos / RESEND_DELAY_DIVISOR) {
+                returnBatch();
+                return;
+            }
             home.startProbe(() -> {
                 if (!calls.containsKey(message.batchId())) {
                     return;
                 }
-                if (home.isAvoided() || rounds.getTimeNanos() - startNanos >= timeoutNanos / RESEND_DELAY_DIVISOR) {
+                if (home.isAvoided()) {
                     returnBatch();
                 } else {
-                    timer = rounds.getLoop().schedule(homes.getProbeTimeout(), this::checkReads);
+                    scheduleReadCheck();
                 }
             });
         }

@@ -61,7 +61,8 @@ final class HomeSelector {
     }
 
     Duration getProbeTimeout() {
-        return Duration.ofNanos(PROBE_HEDGE_DELAY_COUNT * rounds.getHedgeDelayNanos());
+        return Duration.ofNanos(
+                Math.min(PROBE_HEDGE_DELAY_COUNT * rounds.getHedgeDelayNanos(), rounds.getMaxHedgeDelayNanos()));
     }
 
     private void handleTicket(Sender sender, ForwardTicket ticket) {

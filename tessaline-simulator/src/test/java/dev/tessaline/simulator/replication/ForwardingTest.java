@@ -265,6 +265,33 @@ class ForwardingTest extends ProposalFixture {
     }
 
     @Test
+    void aWriteAvoidsAHomeThatIsAboutToStop() {
+        home.coordinator.stopAcceptingForwardedBatches();
+        contendKey();
+
+        assertThat(cluster.awaitResult(startIncrement(proposer))).isEqualTo(2);
+
+        assertThat(batches).hasSize(1).noneMatch(batch -> batch.destination().equals(home.host));
+    }
+
+    @Test
+    void aForwardedReadEndsAtOnceAfterAPauseOfItsCoordinator() {
+        contendKey();
+        holdRecords(rival, first, second, third);
+        var _ = startIncrement(rival);
+        runFor(2);
+        CompletableFuture<String> result = proposer.get(KEY);
+        runFor(3);
+        network.partition(List.of(proposer.host));
+
+        proposer.host.pause(Duration.ofSeconds(3));
+        runFor(3001);
+
+        assertThat(batches).hasSize(1);
+        assertThat(result).isCompletedExceptionally();
+    }
+
+    @Test
     void aReadReturnsFromAHomeThatDies() {
         contendKey();
         NetworkRule accepts = holdRecords(rival, first, second, third);

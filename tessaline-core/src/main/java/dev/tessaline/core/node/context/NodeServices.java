@@ -265,6 +265,11 @@ public final class NodeServices {
         return publishedRanges;
     }
 
+    public void announceStop() {
+        membership.announceStop();
+        coordinators.forEach(Coordinator::stopAcceptingForwardedBatches);
+    }
+
     public Coordinator getCoordinator(int loopIndex) {
         return coordinators.get(loopIndex);
     }

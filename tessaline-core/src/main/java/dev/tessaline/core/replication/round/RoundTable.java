@@ -133,6 +133,10 @@ public final class RoundTable {
         return hedges.getDelayNanos();
     }
 
+    public long getMaxHedgeDelayNanos() {
+        return hedges.getMaxDelayNanos();
+    }
+
     HedgePolicy getHedges() {
         return hedges;
     }
