@@ -66,7 +66,9 @@ final class ConsentClient {
         });
     }
 
-    /** Lists the targets of {@code ranges}, and the nodes that may still be handing a part of them off. */
+    /** Lists the targets of {@code ranges}, and the nodes that may still be handing a part of them off. An
+     * excluded owner is not among them, so a group heals one node at a time.
+     */
     private List<Member> listMembersToAsk(TokenMap tokenMap, RangeSet ranges, List<Integer> racks) {
         Set<NodeId> ids = new TreeSet<>();
         racks.forEach(rack ->

@@ -6,7 +6,6 @@ import dev.tessaline.core.health.Measure;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.RpcMethod;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
-import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
@@ -28,7 +27,7 @@ final class ConsentServer {
     static final RpcMethod<Request, Reply> REQUEST_CONSENT =
             new RpcMethod<>(175, Lane.CONTROL, Request::decode, Reply::decode);
 
-    /** Covers the time until gossip shows the exclusion, which then prevents consent for other racks. */
+    /** Covers the time until gossip shows the exclusion. Other racks then lack a witness until the successor votes. */
     private static final Duration CONSENT_LIFETIME = Duration.ofSeconds(30);
 
     static final int MAX_DISK_USAGE_PERCENT = 80;
@@ -142,14 +141,10 @@ final class ConsentServer {
                 || !publishedRanges
                         .getSnapshot()
                         .findRanges(state -> IntStream.range(0, Member.RACK_COUNT)
-                                .anyMatch(rack -> rack != subjectRack && isBeingReplaced(state.descriptor(), rack)))
+                                .anyMatch(rack -> rack != subjectRack
+                                        && state.descriptor().isFenced(rack)))
                         .intersect(ranges)
                         .isEmpty();
-    }
-
-    private boolean isBeingReplaced(RangeDescriptor descriptor, int rack) {
-        Member owner = context.membership().getMember(descriptor.getEntry(rack).owner());
-        return descriptor.isFenced(rack) || (owner != null && owner.state().isStandby());
     }
 
     private Reply answerAsReceiver(Member subject) {

@@ -4,6 +4,7 @@ import static dev.tessaline.simulator.healing.HealingScenario.DELAY;
 import static dev.tessaline.simulator.healing.HealingScenario.KEY;
 import static dev.tessaline.simulator.healing.HealingScenario.SETTINGS;
 import static dev.tessaline.simulator.healing.HealingScenario.STOP_DELAY;
+import static dev.tessaline.simulator.healing.HealingScenario.TOKEN;
 import static dev.tessaline.simulator.healing.HealingScenario.getState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,8 +14,15 @@ import dev.tessaline.core.healing.HealingStatus;
 import dev.tessaline.core.healing.HealingWait;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.node.status.InitProgress;
+import dev.tessaline.core.ownership.descriptor.Claim;
+import dev.tessaline.core.ownership.descriptor.Term;
+import dev.tessaline.core.ownership.persistence.RangeRecord;
+import dev.tessaline.core.ownership.persistence.RangeRecordCodec;
 import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.ring.TokenScheme;
+import dev.tessaline.core.store.MetadataBatch;
+import dev.tessaline.core.wire.Empty;
 import dev.tessaline.simulator.cluster.MixedReleases;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.environment.NetworkRule;
@@ -222,6 +230,36 @@ class HealingRestraintTest {
 
         scenario.assertNothingMoves(Duration.ofSeconds(22));
         scenario.awaitState(secondSpare, NodeState.NORMAL);
+    }
+
+    @Test
+    void witnessRefusesWhileAnotherRackIsFenced() {
+        HealingScenario scenario = new HealingScenario(3);
+        SimulatedNode claimant = scenario.addSpare(0);
+        scenario.addSpare(1);
+        NetworkRule partition = scenario.cluster.partition(scenario.ownerB.getName());
+        // The claimant abandons a takeover, and stops before it can withdraw the claim.
+        MetadataBatch batch = new MetadataBatch();
+        Claim claim = new Claim(new Term(Term.GENESIS.counter() + 1, 0), 0, claimant.getId());
+        RangeRecordCodec.addRecord(batch, new TokenRange(TOKEN, TOKEN), RangeRecord.EMPTY.withOwnClaim(claim));
+        scenario.cluster.runCommand(
+                "claim",
+                callback -> claimant.getHost()
+                        .getProcess()
+                        .getMetadataStore()
+                        .write(batch, _ -> callback.onSuccess(Empty.INSTANCE)));
+        claimant.restart();
+        scenario.cluster.runUntil(
+                "rack a is fenced",
+                () -> scenario.ownerC.getState(TOKEN).descriptor().isFenced(0));
+        claimant.crash();
+
+        scenario.assertNothingMoves(LONG_WAIT);
+
+        assertThat(scenario.listWaitReasons()).containsExactly(HealingWait.CONSENT);
+        partition.remove();
+        claimant.start();
+        scenario.verifyFinalState();
     }
 
     @Test
