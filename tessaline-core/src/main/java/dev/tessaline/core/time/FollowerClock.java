@@ -85,7 +85,10 @@ public final class FollowerClock extends PolledClock {
             public void onComplete(List<MemberPoll.Response<TimeBounds>> responses) {
                 List<Sample> samples = createSamples(responses);
                 TimeEstimate estimate = computeEstimate(samples);
-                publishEstimate(estimate, startMicros, wallOffsetMicros, checkedPeerOffsets);
+                // A round without a result extends the last estimate, unless the clock may have jumped since.
+                if (estimate.bounds().isKnown() || isLastRoundRecent(startMicros)) {
+                    publishEstimate(estimate, startMicros, wallOffsetMicros, checkedPeerOffsets);
+                }
                 scheduleNextRound(samples, estimate.bounds());
                 roundListener.run();
             }

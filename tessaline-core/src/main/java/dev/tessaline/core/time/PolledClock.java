@@ -71,7 +71,7 @@ abstract class PolledClock implements ClusterClock {
         long monotonicMicros = getMonotonicMicros();
         TimeBounds offsets =
                 getValidEstimate(clock.getWallTimeMicros() - monotonicMicros).bounds();
-        if (offsets.isKnown() && monotonicMicros - lastRoundMicros <= MAX_ROUND_AGE_MICROS) {
+        if (offsets.isKnown() && isLastRoundRecent(monotonicMicros)) {
             return offsets.addMicros(monotonicMicros);
         }
         requestRound();
@@ -128,6 +128,11 @@ abstract class PolledClock implements ClusterClock {
     final void finishRound() {
         roundTimer = loop.schedule(getTime().isExact() ? ROUND_INTERVAL : UNKNOWN_TIME_RETRY_DELAY, this::requestRound);
         roundPending.set(false);
+    }
+
+    /** Returns false after a long pause of the process, or a large jump of the monotonic clock. */
+    final boolean isLastRoundRecent(long monotonicMicros) {
+        return monotonicMicros - lastRoundMicros <= MAX_ROUND_AGE_MICROS;
     }
 
     final TimeEstimate getLastEstimate() {

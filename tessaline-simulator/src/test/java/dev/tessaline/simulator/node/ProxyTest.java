@@ -28,6 +28,7 @@ import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteKind;
+import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.simulator.client.Call;
 import dev.tessaline.simulator.client.SimulatedCall;
@@ -202,6 +203,23 @@ class ProxyTest {
         TimeBounds time = proxy.getProxy().getClusterClock().getTime();
         assertIsPresentTime(time.getLatestMillis());
         assertThat(time.isExact()).isEqualTo(!thirdRackDown);
+    }
+
+    @Test
+    void aLargeJumpOfTheClockSourceLeavesTheTimeUnknownUntilTwoRacksAnswer() {
+        startProxy(true);
+        ClusterClock clock = proxy.getProxy().getClusterClock();
+        NetworkRule cut = cluster.getNetwork().partition(List.of(proxy.getHost()), Set.of(Lane.CONTROL));
+        cluster.runFor(Duration.ofSeconds(10));
+        assertWriteTakesThePresentTime();
+
+        proxy.getHost().advanceClockSource(Duration.ofMinutes(4));
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(clock.getTime().isKnown()).isFalse();
+
+        cut.remove();
+        cluster.runFor(Duration.ofSeconds(2));
+        assertIsPresentTime(clock.getTime().getLatestMillis());
     }
 
     @Test
