@@ -75,6 +75,12 @@ final class ScenarioCommand extends FaultTestCommand {
                     "Choose the listed nodes by polling /ready, as a load balancer does; 0 avoids each node before its fault.")
     int healthCheckMillis;
 
+    @Option(
+            names = "--restarts",
+            paramLabel = "COUNT",
+            description = "How many nodes rolling-restart restarts; 0 means all.")
+    int restartCount;
+
     ScenarioCommand() {
         super(Workload.createFleet(100_000), RespSettings.DEFAULT.withRouting(RespSettings.Routing.LISTED_SLOTS));
     }
@@ -118,6 +124,7 @@ final class ScenarioCommand extends FaultTestCommand {
                 Duration.ofSeconds(unsteered ? holdSeconds : 0),
                 Duration.ofSeconds(settleTimeoutSeconds),
                 Duration.ofMillis(healthCheckMillis),
+                restartCount > 0 ? restartCount : Integer.MAX_VALUE,
                 new LinkCapacity(slowLinkMegabitsPerSecond, 0),
                 diskMegabytesPerSecond,
                 intermediateLaunchers);

@@ -87,9 +87,9 @@ final class DegradationScenarios {
     }
 
     /** Gated on {@code /ready} alone, as the operations manual prescribes. */
-    void restartEachNode() throws IOException, InterruptedException {
+    void restartNodes(int maxCount) throws IOException, InterruptedException {
         load.beginEvent("rolling restart", LatencyTarget.RESTART);
-        for (NodeProcess node : cluster.getNodes()) {
+        for (NodeProcess node : cluster.getNodes().stream().limit(maxCount).toList()) {
             restartNode(node, "restart of " + node);
         }
         cluster.waitUntilSettled(timeout);

@@ -46,6 +46,7 @@ public final class ScenarioRunner {
             Duration recoveryDuration,
             Duration settleTimeout,
             Duration healthCheckInterval,
+            int maxRestartCount,
             LinkCapacity slowLink,
             int diskMegabytesPerSecond,
             List<String> intermediateLaunchers) {}
@@ -156,7 +157,7 @@ public final class ScenarioRunner {
             case OVERLOAD -> capacities.offerOverload(testbed.getLinkCapacity());
             case VACANCY -> capacities.createVacancy();
             case NEW_CLUSTER -> {} // It has run before the preload.
-            case ROLLING_RESTART -> degradations.restartEachNode();
+            case ROLLING_RESTART -> degradations.restartNodes(settings.maxRestartCount());
             case UPGRADE -> degradations.upgradeCluster(settings.intermediateLaunchers());
         }
     }
