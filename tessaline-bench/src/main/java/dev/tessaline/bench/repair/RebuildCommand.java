@@ -23,7 +23,8 @@ import picocli.CommandLine.Option;
 /** Measures the rebuild of a wiped node beside a plain copy of its data directory. */
 @Command(name = "rebuild", description = "Wipes a node and measures its rebuild, idle and under the fleet workload.")
 public final class RebuildCommand extends RepairBenchmark implements Callable<Integer> {
-    private static final Duration BASELINE_DURATION = Duration.ofSeconds(10);
+    private static final Duration WARM_UP_DURATION = Duration.ofSeconds(5);
+    private static final Duration MAX_COMPACTION_WAIT = Duration.ofMinutes(1);
 
     @Mixin
     final WorkloadOptions workload = new WorkloadOptions(Workload.createFleet(300_000));
@@ -58,18 +59,18 @@ public final class RebuildCommand extends RepairBenchmark implements Callable<In
         double dataBytes = estimateDataBytes(generator.getWorkload());
         List<String> launchers =
                 baselineLauncher == null ? List.of(node.getLauncher()) : List.of(baselineLauncher, node.getLauncher());
+        waitUntilRepaired(nodes);
+        waitForCompactions(nodes);
+        measureCopy(node);
         for (double rate : rates) {
             for (String launcher : launchers) {
-                waitUntilRepaired(nodes);
                 node.kill();
-                if (rate == 0) {
-                    measureCopy(node.getDataDirectory());
-                }
+
                 node.deleteData();
                 evictPageCache(nodes.getDirectory());
                 node.setLauncher(launcher);
                 if (rate > 0) {
-                    generator.warmUp(new Pacing.OpenLoop(rate), BASELINE_DURATION);
+                    generator.warmUp(new Pacing.OpenLoop(rate), WARM_UP_DURATION);
                     generator.startLoad(new Pacing.OpenLoop(rate));
                 }
                 node.start();
@@ -111,7 +112,21 @@ public final class RebuildCommand extends RepairBenchmark implements Callable<In
                 node.readPeakResidentBytes() >> 20);
     }
 
-    private static void measureCopy(Path directory) throws IOException, InterruptedException {
+    /** The CPU time of the preload's compactions would count as that of the first rebuild. */
+    private static void waitForCompactions(LocalCluster nodes) throws IOException, InterruptedException {
+        long endNanos = System.nanoTime() + MAX_COMPACTION_WAIT.toNanos();
+        for (NodeProcess node : nodes.getNodes()) {
+            Polling.waitUntil(
+                    node + " has no pending compaction",
+                    TIMEOUT,
+                    () -> NodeHttp.fetchMetric(node.getAddress(), "storage_pending_compaction_bytes") == 0
+                            || System.nanoTime() - endNanos > 0);
+        }
+    }
+
+    private static void measureCopy(NodeProcess node) throws IOException, InterruptedException {
+        node.kill();
+        Path directory = node.getDataDirectory();
         String copy = directory + "-copy";
         evictPageCache(directory);
         long startNanos = System.nanoTime();

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Rebuilds a wiped node by a clone under checked load, and kills each end of the transfer. */
+/** Store clones between node processes, under checked load. */
 @Tag("slow")
 class StoreCloneIT {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -45,9 +45,7 @@ class StoreCloneIT {
         var settings = new ClusterSettings(
                 directory, "128m", List.of(), List.of("--stream-rate=20m"), "-XX:TieredStopAtLevel=1");
         try (LocalCluster cluster = LocalCluster.start(settings, 3);
-                RespDriver driver = RespDriver.connect(
-                        cluster.getAddresses().subList(0, 2),
-                        RespSettings.DEFAULT.withRouting(RespSettings.Routing.PLAIN));
+                RespDriver driver = connectToWitnesses(cluster);
                 var generator = new LoadGenerator(driver, WORKLOAD, LoadSettings.createDefault(1))) {
             generator.preloadKeys();
             NodeProcess receiver = cluster.getNode(2);
@@ -88,6 +86,37 @@ class StoreCloneIT {
             generator.readBackKeys();
             assertThat(generator.finishReport().violations()).isEmpty();
         }
+    }
+
+    @Test
+    void aNodeThatWasDownForLongerThanTheLogsReachClonesAWitness() throws Exception {
+        // 450 MB of small values, which a comparison would have to decode. The log of a node has at most 170 MB.
+        Workload workload = Workload.createUniform(150_000, 0.5, 3000, 0);
+        var settings = new ClusterSettings(directory, "64m", List.of(), List.of(), "-XX:TieredStopAtLevel=1");
+        try (LocalCluster cluster = LocalCluster.start(settings, 3);
+                RespDriver driver = connectToWitnesses(cluster);
+                var generator = new LoadGenerator(driver, workload, LoadSettings.createDefault(1))) {
+            NodeProcess receiver = cluster.getNode(2);
+            generator.runPhase("three copies", PACING, Duration.ofSeconds(3));
+            receiver.kill();
+            generator.preloadKeys();
+            generator.startLoad(PACING);
+
+            receiver.start();
+            cluster.waitUntilSettled(TIMEOUT);
+
+            assertThat(generator.stopLoad("catch-up").failureCount()).isZero();
+            assertThat(fetchCount(receiver, "replaced_copies")).isEqualTo(1);
+            assertThat(fetchCount(receiver, "clones")).isEqualTo(1);
+            cluster.getNode(0).kill();
+            generator.readBackKeys();
+            assertThat(generator.finishReport().violations()).isEmpty();
+        }
+    }
+
+    private static RespDriver connectToWitnesses(LocalCluster cluster) throws IOException {
+        return RespDriver.connect(
+                cluster.getAddresses().subList(0, 2), RespSettings.DEFAULT.withRouting(RespSettings.Routing.PLAIN));
     }
 
     private static double fetchCount(NodeProcess node, String name) throws InterruptedException {

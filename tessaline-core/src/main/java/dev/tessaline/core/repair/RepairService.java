@@ -90,7 +90,7 @@ public final class RepairService {
         this.sendThrottle = new Throttle(environment, streaming.maxConcurrentChunks(), rate, () -> false);
         this.pulls = PullContext.create(streaming, environment, clusterClock, localProcess, peers, copy, rate);
         this.sharedRanges = new SharedRanges(localProcess, publishedRanges);
-        this.transfers = new TransferManager(pulls, sendThrottle);
+        this.transfers = new TransferManager(pulls, sendThrottle, storage.metadata, barrier);
         this.restoreMarker = copy.getRestoreMarker();
         this.hiddenRecordEraser = new HiddenRecordEraser(pulls, settings.purging(), storage.metadata);
     }

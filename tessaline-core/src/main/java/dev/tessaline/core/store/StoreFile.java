@@ -29,6 +29,11 @@ public record StoreFile(String name, long sizeBytes, long version) implements En
         return files.stream().mapToLong(StoreFile::sizeBytes).sum();
     }
 
+    /** Returns whether the file holds only large values, which no scan of headers reads. */
+    public boolean isBlobFile() {
+        return name.endsWith(".blob");
+    }
+
     @Override
     public void encode(WireWriter writer) {
         writer.writeString(name);

@@ -9,6 +9,7 @@ import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ownership.transfer.RangeTransfer;
 import dev.tessaline.core.repair.RepairService;
 import dev.tessaline.core.repair.purge.PromiseCloser;
@@ -147,8 +148,8 @@ final class RepairOnlyCluster {
         }
 
         @Override
-        public boolean allowsClone() {
-            return true;
+        public MoveKind getPurpose() {
+            return MoveKind.TAKEOVER;
         }
 
         @Override

@@ -31,15 +31,7 @@ class StoreCloneScenariosTest {
     private static final RepairSettings.Streaming STREAMING =
             new RepairSettings.Streaming(256, 16_384, 1, 128, 1, 10_000, Duration.ofSeconds(3));
 
-    private final SimulatedCluster cluster = SimulatedCluster.create(
-            1,
-            3,
-            ClusterSettings.DEFAULT.withProtocol(new ProtocolSettings(
-                    MembershipSettings.DEFAULT,
-                    OwnershipSettings.DEFAULT,
-                    ReplicationSettings.DEFAULT,
-                    new RepairSettings(
-                            STREAMING, RepairSettings.DEFAULT.polling(), RepairSettings.DEFAULT.purging()))));
+    private final SimulatedCluster cluster = createCluster();
     private final SimulatedNode receiver = cluster.getNode("a1");
     private final List<SimulatedNode> witnesses = List.of(cluster.getNode("b1"), cluster.getNode("c1"));
 
@@ -126,6 +118,18 @@ class StoreCloneScenariosTest {
         cluster.verifyFinalState();
     }
 
+    static SimulatedCluster createCluster() {
+        return SimulatedCluster.create(
+                1,
+                3,
+                ClusterSettings.DEFAULT.withProtocol(new ProtocolSettings(
+                        MembershipSettings.DEFAULT,
+                        OwnershipSettings.DEFAULT,
+                        ReplicationSettings.DEFAULT,
+                        new RepairSettings(
+                                STREAMING, RepairSettings.DEFAULT.polling(), RepairSettings.DEFAULT.purging()))));
+    }
+
     private long computeFileBytes() {
         var writer = new WireWriter();
         witnesses
@@ -149,7 +153,7 @@ class StoreCloneScenariosTest {
                 "files are staged", () -> receiver.getDisk().getStagingArea().getSizeBytes() >= minBytes);
     }
 
-    private static long getCount(SimulatedNode node, String counterName) {
+    static long getCount(SimulatedNode node, String counterName) {
         return node.getHost().getMetrics().getCount(counterName);
     }
 }

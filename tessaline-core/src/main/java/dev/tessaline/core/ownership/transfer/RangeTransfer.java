@@ -1,6 +1,7 @@
 package dev.tessaline.core.ownership.transfer;
 
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
@@ -37,10 +38,8 @@ public interface RangeTransfer {
 
     /** Validates the source and receives the outcome, a part of the ranges at a time. */
     interface Listener {
-        /** Returns whether the ranges are being taken over, so that a clone of either witness may precede the transfer. */
-        default boolean allowsClone() {
-            return false;
-        }
+        /** Returns why the ranges are merged. A store clone of either witness may precede a takeover or a restart. */
+        MoveKind getPurpose();
 
         /** Returns whether a chunk counts that the source read while its state for {@code range} was {@code state}. */
         boolean isValidSource(TokenRange range, ReplicaState state);

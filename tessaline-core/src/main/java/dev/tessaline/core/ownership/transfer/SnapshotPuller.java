@@ -128,8 +128,8 @@ public final class SnapshotPuller {
         }
 
         @Override
-        public boolean allowsClone() {
-            return purpose == MoveKind.TAKEOVER;
+        public MoveKind getPurpose() {
+            return purpose;
         }
 
         @Override

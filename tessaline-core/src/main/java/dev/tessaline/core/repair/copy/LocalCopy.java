@@ -61,7 +61,7 @@ public final class LocalCopy {
     private final Metrics.Counter receivedRecords;
     private final int requestCacheCapacity;
     private final Set<Writer> writers = new LinkedHashSet<>();
-    private final List<RangeSet> pendingErasures = new ArrayList<>();
+    private final List<RangeSet> suspendedRanges = new ArrayList<>();
     private RangeSet rangesWithLoadedCursors;
     private RangeSet salvagedRanges;
     private @Nullable FingerprintCache requestedWrites;
@@ -173,9 +173,15 @@ public final class LocalCopy {
         }
     }
 
-    /** Registers {@code writer}, or returns false while a part of its ranges is being erased. */
+    /** Makes {@link #addWriter} refuse new writers of {@code ranges}, until the result runs. */
+    public Runnable suspendNewWriters(RangeSet ranges) {
+        suspendedRanges.add(ranges);
+        return () -> suspendedRanges.remove(ranges);
+    }
+
+    /** Registers {@code writer}, or returns false while a part of its ranges is being erased or replaced. */
     public boolean addWriter(Writer writer) {
-        return pendingErasures.stream()
+        return suspendedRanges.stream()
                         .allMatch(ranges -> ranges.intersect(writer.getRanges()).isEmpty())
                 && writers.add(writer);
     }
@@ -274,7 +280,7 @@ public final class LocalCopy {
 
     /** Erases the records, cursors and bounds of {@code ranges}, and aborts the writers that overlap them. */
     public void eraseRanges(RangeSet ranges, Completion onDurable) {
-        pendingErasures.add(ranges);
+        Runnable resumeWriters = suspendNewWriters(ranges);
         abortWriters(ranges);
         restoreMarker.forgetLoadedRanges(ranges);
         rangesWithLoadedCursors = rangesWithLoadedCursors.subtract(ranges);
@@ -284,7 +290,7 @@ public final class LocalCopy {
         bounds.update(ranges, local -> local.isUnknown() ? local : PurgeBounds.INITIAL);
         bounds.setCatchUpRound(ranges, Long.MAX_VALUE);
         Completion onFinished = failure -> {
-            pendingErasures.remove(ranges);
+            resumeWriters.run();
             feed.forgetLocalWrites(ranges);
             onDurable.onComplete(failure);
         };

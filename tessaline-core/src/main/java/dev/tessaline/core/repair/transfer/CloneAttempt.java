@@ -9,6 +9,7 @@ import dev.tessaline.core.repair.protocol.FileProtocol.FileList;
 import dev.tessaline.core.repair.protocol.FileProtocol.SnapshotId;
 import dev.tessaline.core.repair.protocol.FileProtocol.Status;
 import dev.tessaline.core.repair.protocol.Priority;
+import dev.tessaline.core.repair.protocol.PurgeBounds;
 import dev.tessaline.core.repair.pull.FilePull;
 import dev.tessaline.core.repair.pull.PeerSession;
 import dev.tessaline.core.repair.pull.PullContext;
@@ -24,6 +25,7 @@ import dev.tessaline.core.store.StoreFiles;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One uninterrupted attempt to clone {@code ranges} from one process of a source.
@@ -61,13 +63,21 @@ final class CloneAttempt {
     private final CloneProgress progress;
     private final PeerSession session;
     private final RangeSet ranges;
+    private final @Nullable CopyReplacement replacement;
     private final SnapshotId snapshotId;
     private final Consumer<Outcome> onFinished;
     private Cancellable installation = () -> {};
     private boolean snapshotRequested;
     private int passCount;
 
-    CloneAttempt(PullContext context, CloneProgress progress, RangeSet ranges, Consumer<Outcome> onFinished) {
+    /** @param replacement null unless this node owns {@code ranges} */
+    CloneAttempt(
+            PullContext context,
+            CloneProgress progress,
+            RangeSet ranges,
+            @Nullable CopyReplacement replacement,
+            Consumer<Outcome> onFinished) {
+        this.replacement = replacement;
         this.context = context;
         this.copy = context.copy();
         this.staging = copy.getStore().getFiles();
@@ -127,21 +137,25 @@ final class CloneAttempt {
                 requestValidDescription(this::requestSnapshot);
             }
         };
-        copy.getStore()
-                .scanHeaders(
-                        TokenRange.ALL,
-                        null,
-                        1,
-                        Callback.of(
-                                page -> {
-                                    if (list.status() == Status.OK
-                                            && page.items().isEmpty()) {
-                                        copyFiles(list.files(), onCopied);
-                                    } else {
-                                        finish(Outcome.PREMATURE);
-                                    }
-                                },
-                                _ -> finish(Outcome.FAILED)));
+        Consumer<Boolean> onChecked = ready -> {
+            if (ready && list.status() == Status.OK) {
+                copyFiles(list.files(), onCopied);
+            } else {
+                finish(Outcome.PREMATURE);
+            }
+        };
+        if (replacement == null) {
+            copy.getStore()
+                    .scanHeaders(
+                            TokenRange.ALL,
+                            null,
+                            1,
+                            Callback.of(page -> onChecked.accept(page.items().isEmpty()), _ -> finish(Outcome.FAILED)));
+        } else if (progress.hasStarted() || replacement.isWorthwhile(list.files())) {
+            replacement.confirmRedundant(ranges, failure -> onChecked.accept(failure == null));
+        } else {
+            finish(Outcome.UNSUITABLE_SOURCE);
+        }
     }
 
     /** A restore writes to owned ranges outside the log and the purge rules, so it is left to the stream of records. */
@@ -202,16 +216,50 @@ final class CloneAttempt {
     private void installSnapshot(Description description, List<StoreFile> files) {
         deleteSnapshot();
         progress.setInstalling(true);
-        installation = staging.installSnapshot(files, ranges, continueOrFail(() -> {
-            copy.inheritFromSource(
-                    session.getPeer(),
-                    description,
-                    description.states().stream()
-                            .map(state ->
-                                    new Interval<>(state.range(), state.value().bounds()))
-                            .toList());
+        Completion onInstalled = continueOrFail(() -> {
+            List<Interval<PurgeBounds>> bounds = description.states().stream()
+                    .map(state -> new Interval<>(state.range(), state.value().bounds()))
+                    .toList();
+            copy.inheritFromSource(session.getPeer(), description, bounds);
             finish(Outcome.INSTALLED);
+        });
+        if (replacement == null) {
+            installFiles(files, Runnable::run, onInstalled);
+            return;
+        }
+        Runnable install = () -> {
+            replacement.openGap();
+            installFiles(files, replacement::closeGap, onInstalled);
+        };
+        replacement.confirmRedundant(
+                ranges, continueOrFail(() -> replacement.stopStores(ranges, continueOrFail(() -> eraseCopy(install)))));
+    }
+
+    /** An erasure aborts the writers of its ranges, so the session is none until it has ended. */
+    private void eraseCopy(Runnable onErased) {
+        copy.removeWriter(session);
+        copy.eraseRanges(ranges, continueOrFail(() -> {
+            if (copy.addWriter(session)) {
+                onErased.run();
+            } else {
+                finish(Outcome.INTERRUPTED);
+            }
         }));
+    }
+
+    /**
+     * A cancelled installation may still take effect, and a concurrent write of an older record would hide a cloned one.
+     * So no transfer starts until the installation and {@code lastStep} have ended.
+     */
+    private void installFiles(List<StoreFile> files, Consumer<Runnable> lastStep, Completion outcome) {
+        Runnable resumeWriters = copy.suspendNewWriters(ranges);
+        installation = staging.installSnapshot(
+                files,
+                ranges,
+                failure -> lastStep.accept(() -> {
+                    resumeWriters.run();
+                    outcome.onComplete(failure);
+                }));
     }
 
     /** The source also deletes a snapshot that nobody reads, so the request is not repeated. */

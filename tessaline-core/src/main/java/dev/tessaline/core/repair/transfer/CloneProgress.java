@@ -1,6 +1,7 @@
 package dev.tessaline.core.repair.transfer;
 
 import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.store.StoreFile;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,15 +16,19 @@ final class CloneProgress {
     private static final int MAX_FAILURE_COUNT = 3;
 
     private final NodeId source;
+    private final Clock clock;
     private final LongConsumer byteListener;
     private final Set<StoreFile> verifiedFiles = new HashSet<>();
     private final Map<StoreFile, Integer> failureCountsByFile = new HashMap<>();
     private long listedBytes;
+    private long lastChunkNanos;
     private int failedAttemptCount;
     private int interruptionCount;
     private boolean installing;
 
-    CloneProgress(NodeId source, LongConsumer byteListener) {
+    CloneProgress(NodeId source, Clock clock, LongConsumer byteListener) {
+        this.clock = clock;
+        this.lastChunkNanos = clock.getTimeNanos();
         this.source = source;
         this.byteListener = byteListener;
     }
@@ -43,12 +48,22 @@ final class CloneProgress {
         verifiedFiles.add(file);
     }
 
+    /** Returns whether an attempt has begun to copy files. */
+    boolean hasStarted() {
+        return listedBytes > 0;
+    }
+
     /** Returns the part of the last listed bytes that is verified. */
     double getVerifiedFraction() {
         return (double) StoreFile.sumSizeBytes(verifiedFiles) / Math.max(1, listedBytes);
     }
 
+    long getLastChunkNanos() {
+        return lastChunkNanos;
+    }
+
     void addReceivedBytes(int byteCount) {
+        lastChunkNanos = clock.getTimeNanos();
         interruptionCount = 0;
         byteListener.accept(byteCount);
     }

@@ -1,6 +1,7 @@
 package dev.tessaline.core.repair.transfer;
 
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ownership.transfer.RangeTransfer;
 import dev.tessaline.core.repair.protocol.Priority;
 import dev.tessaline.core.repair.pull.PeerSession;
@@ -76,6 +77,15 @@ final class SnapshotTransfer implements RangeTransfer.Transfer, RangeTransfer.Li
         manager.removeTransfer(this);
     }
 
+    @Override
+    public MoveKind getPurpose() {
+        return listener.getPurpose();
+    }
+
+    NodeId getSource() {
+        return source;
+    }
+
     RangeSet getUnmergedRanges() {
         return unmergedRanges;
     }
@@ -103,7 +113,7 @@ final class SnapshotTransfer implements RangeTransfer.Transfer, RangeTransfer.Li
     }
 
     private void startAttempt() {
-        if (cancelled || unmergedRanges.isEmpty()) {
+        if (cancelled || unmergedRanges.isEmpty() || manager.getCloner().tryDeferCatchUp(this)) {
             return;
         }
         PeerSession attemptSession =

@@ -4,6 +4,7 @@ import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.repair.copy.LocalCopy;
 import dev.tessaline.core.repair.protocol.Intervals;
 import dev.tessaline.core.repair.protocol.PurgeBounds;
@@ -13,6 +14,8 @@ import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.Metrics;
+import dev.tessaline.core.store.DataPlaneBarrier;
+import dev.tessaline.core.store.MetadataStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -25,10 +28,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Defers the transfers of an empty node's takeovers, and meanwhile clones the store of one witness as files. The clone
+ * Defers the transfers of an empty node's takeovers, or of a catch-up beyond the logs, and meanwhile clones the store of one witness as files. The clone
  * yields records, cursors and purge bounds, as a first transfer would. The deferred transfers then validate their sources
  * and read only their logs, so a takeover's safety does not depend on which witness was cloned, or when. If no clone
- * is possible, they stream the records. Confined to the control loop.
+ * is possible, they stream or compare the records. Confined to the control loop.
  */
 final class StoreCloner {
     /** A witness is a source if it has this part of the deferred ranges. */
@@ -37,10 +40,15 @@ final class StoreCloner {
     /** Further takeovers and erasures are awaited for this many request timeouts after the last transfer has arrived. */
     private static final int ARRIVAL_TIMEOUT_COUNT = 3;
 
+    /** A catch-up may need only the other witness, so it waits at most this many request timeouts for its source. */
+    private static final int SOURCE_TIMEOUT_COUNT = 20;
+
     private static final int RETRY_DELAY_DIVISOR = 30;
 
     private final PullContext context;
     private final LocalCopy copy;
+    private final List<SnapshotTransfer> allTransfers;
+    private final CopyReplacement replacement;
     private final Metrics.Counter clones;
     private final List<SnapshotTransfer> deferredTransfers = new ArrayList<>();
     private final Set<NodeId> unsuitableSources = new HashSet<>();
@@ -51,7 +59,14 @@ final class StoreCloner {
     private long lastProgressNanos;
     private boolean mayHaveStagedFiles = true;
 
-    StoreCloner(PullContext context) {
+    /** @param allTransfers a live view of the running and the deferred transfers */
+    StoreCloner(
+            PullContext context,
+            List<SnapshotTransfer> allTransfers,
+            MetadataStore metadata,
+            DataPlaneBarrier barrier) {
+        this.allTransfers = allTransfers;
+        this.replacement = new CopyReplacement(context, metadata, barrier, this::defersWholeCatchUp);
         this.context = context;
         this.copy = context.copy();
         this.clones = context.environment()
@@ -60,12 +75,34 @@ final class StoreCloner {
         copy.getPublishedRanges().addListener(this::handleRoleChange);
     }
 
-    /** Returns whether {@code transfer} now waits for a clone. No transfer may be running but the deferred ones. */
-    boolean tryDefer(SnapshotTransfer transfer) {
-        RangeSet ranges = transfer.getUnmergedRanges();
-        if (!context.localProcess().isActive(FeatureLevel.LEVEL_5) || hasRole() || !isUntouched(ranges)) {
+    /** Takes a new transfer. */
+    void deferOrStart(SnapshotTransfer transfer) {
+        if (transfer.getPurpose() == MoveKind.TAKEOVER
+                && context.localProcess().isActive(FeatureLevel.LEVEL_5)
+                && allTransfers.size() == deferredTransfers.size() + 1
+                && !hasRole()
+                && isUntouched(transfer.getUnmergedRanges())) {
+            deferTransfer(transfer);
+            return;
+        }
+        if (transfer.getPurpose() != MoveKind.RESTART || !isCatchingUp()) {
+            abandonClone();
+        }
+        transfer.start();
+    }
+
+    /** Returns whether {@code transfer}, which is about to start an attempt, waits for a clone instead. */
+    boolean tryDeferCatchUp(SnapshotTransfer transfer) {
+        if (transfer.getPurpose() != MoveKind.RESTART
+                || !context.localProcess().isActive(FeatureLevel.LEVEL_5)
+                || !replacement.isApplicable(transfer)) {
             return false;
         }
+        deferTransfer(transfer);
+        return true;
+    }
+
+    private void deferTransfer(SnapshotTransfer transfer) {
         lastArrivalNanos = context.getTimeNanos();
         deferredTransfers.add(transfer);
         if (deferredTransfers.size() == 1) {
@@ -75,7 +112,6 @@ final class StoreCloner {
             stopAttempt();
             scheduleAttempt(Duration.ZERO);
         }
-        return true;
     }
 
     boolean isDeferred(SnapshotTransfer transfer) {
@@ -105,17 +141,41 @@ final class StoreCloner {
     }
 
     /** Gives up the clone, if any, because records are about to arrive in another way. */
-    void abandonClone() {
+    private void abandonClone() {
         if (!deferredTransfers.isEmpty()) {
             deleteStagedFiles();
-            takeDeferredTransfers().forEach(SnapshotTransfer::start);
+            startDeferredTransfers();
         }
+    }
+
+    private void startDeferredTransfers() {
+        replacement.ruleOut();
+        takeDeferredTransfers().forEach(SnapshotTransfer::start);
+    }
+
+    private boolean isCatchingUp() {
+        return !deferredTransfers.isEmpty() && deferredTransfers.getFirst().getPurpose() == MoveKind.RESTART;
+    }
+
+    private boolean defersWholeCatchUp() {
+        RangeSet deferredOnce = RangeSet.EMPTY;
+        RangeSet deferredTwice = RangeSet.EMPTY;
+        for (SnapshotTransfer transfer : deferredTransfers) {
+            deferredTwice = deferredTwice.union(deferredOnce.intersect(transfer.getUnmergedRanges()));
+            deferredOnce = deferredOnce.union(transfer.getUnmergedRanges());
+        }
+        return allTransfers.size() == deferredTransfers.size()
+                && deferredTwice.equals(copy.findOwnedRanges(RangeSet.ALL));
     }
 
     /** Staged files outlast their installation until the first vote, so that a restart before it does not lose them. */
     private void handleRoleChange() {
-        if ((mayHaveStagedFiles || !deferredTransfers.isEmpty()) && hasRole()) {
+        if ((mayHaveStagedFiles || !replacement.isRuledOut())
+                && !copy.findRanges(RangeSet.ALL, ReplicaState::acceptsStores).isEmpty()) {
+            replacement.ruleOut();
             deleteStagedFiles();
+            abandonClone();
+        } else if (!deferredTransfers.isEmpty() && !isCatchingUp() && hasRole()) {
             abandonClone();
         }
     }
@@ -137,6 +197,12 @@ final class StoreCloner {
     }
 
     private void startAttempt() {
+        // The transfer from the other witness may have succeeded, and yielded a cursor.
+        if (isCatchingUp()
+                && (allTransfers.size() == 1 || !deferredTransfers.stream().allMatch(replacement::isApplicable))) {
+            abandonClone();
+            return;
+        }
         RangeSet ranges = deferredTransfers.stream()
                 .map(SnapshotTransfer::getUnmergedRanges)
                 .reduce(RangeSet.EMPTY, RangeSet::union);
@@ -154,11 +220,18 @@ final class StoreCloner {
     private void startAttempt(NodeId source, RangeSet ranges) {
         if (progress == null || !progress.getSource().equals(source)) {
             progress = new CloneProgress(
-                    source, byteCount -> deferredTransfers.getFirst().addTransferredBytes(byteCount));
+                    source,
+                    context.environment().clock(),
+                    byteCount -> deferredTransfers.getFirst().addTransferredBytes(byteCount));
         }
         CloneProgress sourceProgress = progress;
         mayHaveStagedFiles = true;
-        attempt = new CloneAttempt(context, sourceProgress, ranges, outcome -> handleOutcome(sourceProgress, outcome));
+        attempt = new CloneAttempt(
+                context,
+                sourceProgress,
+                ranges,
+                isCatchingUp() ? replacement : null,
+                outcome -> handleOutcome(sourceProgress, outcome));
         attempt.start();
     }
 
@@ -177,6 +250,9 @@ final class StoreCloner {
 
     private boolean isWitnessRack(ReplicaState state, int rack) {
         NodeId localId = context.localProcess().getNodeId();
+        if (state.role() == Role.OWNER) {
+            return !state.descriptor().getEntry(rack).owner().equals(localId);
+        }
         return state.descriptor().claims().stream()
                 .anyMatch(claim -> claim.node().equals(localId) && claim.rack() != rack);
     }
@@ -184,10 +260,22 @@ final class StoreCloner {
     private void handleOutcome(CloneProgress sourceProgress, CloneAttempt.Outcome outcome) {
         stopAttempt();
         Duration timeout = context.settings().requestTimeout();
+        if (isCatchingUp()
+                && (outcome == CloneAttempt.Outcome.INVALID_SOURCE || outcome == CloneAttempt.Outcome.INTERRUPTED)) {
+            if (sourceProgress.hasStarted()
+                    && context.getTimeNanos() - sourceProgress.getLastChunkNanos()
+                            < SOURCE_TIMEOUT_COUNT * timeout.toNanos()) {
+                sourceProgress.countInterruption();
+                scheduleAttempt(timeout.dividedBy(3));
+            } else {
+                abandonClone();
+            }
+            return;
+        }
         switch (outcome) {
             case INSTALLED -> {
                 clones.increment();
-                takeDeferredTransfers().forEach(SnapshotTransfer::start);
+                startDeferredTransfers();
             }
             // The takeovers record their claims again, and start new transfers once both witnesses vote.
             case INVALID_SOURCE -> takeDeferredTransfers().forEach(SnapshotTransfer::rejectAllRanges);

@@ -10,6 +10,8 @@ import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Metrics;
+import dev.tessaline.core.store.DataPlaneBarrier;
+import dev.tessaline.core.store.MetadataStore;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,10 +24,11 @@ public final class TransferManager implements RangeTransfer {
     private final List<SnapshotTransfer> transfers = new ArrayList<>();
     private final List<PeerSession> preparations = new ArrayList<>();
 
-    public TransferManager(PullContext context, Throttle sendThrottle) {
+    public TransferManager(
+            PullContext context, Throttle sendThrottle, MetadataStore metadata, DataPlaneBarrier barrier) {
         this.context = context;
         this.sendThrottle = sendThrottle;
-        this.cloner = new StoreCloner(context);
+        this.cloner = new StoreCloner(context, transfers, metadata, barrier);
         Metrics metrics = context.environment().metrics();
         this.retries = metrics.registerCounter("streaming_retries", "Times that a transfer resumed after a failure");
         metrics.registerGauge("streaming_transfers", "Snapshot transfers that this node is receiving", transfers::size);
@@ -36,14 +39,8 @@ public final class TransferManager implements RangeTransfer {
         abortPreparations(ranges);
         SnapshotTransfer transfer = new SnapshotTransfer(context, this, source, ranges, listener);
         if (!ranges.isEmpty()) {
-            boolean deferred = listener.allowsClone()
-                    && transfers.stream().allMatch(cloner::isDeferred)
-                    && cloner.tryDefer(transfer);
             transfers.add(transfer);
-            if (!deferred) {
-                cloner.abandonClone();
-                transfer.start();
-            }
+            cloner.deferOrStart(transfer);
         }
         return transfer;
     }

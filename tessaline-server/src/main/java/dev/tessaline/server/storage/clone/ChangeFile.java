@@ -26,7 +26,7 @@ final class ChangeFile {
     private static final int BLOCK_HEADER_BYTES = 2 * Integer.BYTES;
     private static final int TARGET_BLOCK_BYTES = 1 << 20;
     private static final int MAX_BLOCK_BYTES = 2 * TARGET_BLOCK_BYTES + VersionedValue.MAX_VALUE_BYTES;
-    private static final int WRITE_BYTES = 256 << 10;
+    private static final int WRITE_BYTES = 1 << 20;
 
     private final ChunkIo io;
     private final Path path;

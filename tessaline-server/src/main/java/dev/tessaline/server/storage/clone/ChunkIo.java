@@ -15,7 +15,8 @@ import java.nio.file.StandardOpenOption;
  * bypass the page cache, so a clone neither evicts what clients read nor leaves dirty pages. Thread-safe.
  */
 public record ChunkIo(boolean directIo) {
-    private static final int STREAM_CHUNK_BYTES = 256 << 10;
+    /** Four such arrays fit in a region of G1. One of 1 MiB would take a whole region, outside the young generation. */
+    private static final int MAX_CHUNK_BYTES = (512 << 10) - BLOCK_BYTES;
 
     /** Idle threads exit, which frees their buffers. */
     private static final ThreadLocal<ByteBuffer> BUFFER = ThreadLocal.withInitial(() -> ByteBuffer.allocate(0));
@@ -23,7 +24,7 @@ public record ChunkIo(boolean directIo) {
     /** Reads up to {@code maxBytes}, rounded down to whole blocks. The result is empty at the end of the file. */
     byte[] readChunk(Path file, long offset, int maxBytes) throws IOException {
         try (FileChannel channel = DirectIo.openChannel(file, directIo, StandardOpenOption.READ)) {
-            ByteBuffer buffer = getBuffer(Math.max(BLOCK_BYTES, maxBytes - maxBytes % BLOCK_BYTES));
+            ByteBuffer buffer = getBuffer(Math.clamp(maxBytes - maxBytes % BLOCK_BYTES, BLOCK_BYTES, MAX_CHUNK_BYTES));
             long endOffset = Math.min(channel.size(), offset + buffer.limit());
             while (offset + buffer.position() < endOffset) {
                 if (channel.read(buffer, offset + buffer.position()) < 0 || buffer.position() % BLOCK_BYTES != 0) {
@@ -74,7 +75,7 @@ public record ChunkIo(boolean directIo) {
 
             private boolean fillChunk() throws IOException {
                 if (!chunk.hasRemaining() && nextOffset % BLOCK_BYTES == 0) {
-                    chunk = ByteBuffer.wrap(readChunk(file, nextOffset, STREAM_CHUNK_BYTES));
+                    chunk = ByteBuffer.wrap(readChunk(file, nextOffset, MAX_CHUNK_BYTES));
                     nextOffset += chunk.limit();
                 }
                 return chunk.hasRemaining();

@@ -25,7 +25,7 @@ import java.nio.file.Path;
  * Confined to one thread.
  */
 final class LogExport {
-    private static final int READ_AHEAD_BYTES = 256 << 10;
+    private static final int READ_AHEAD_BYTES = 1 << 20;
 
     /** Files are the unit in which a transfer runs in parallel and resumes. */
     private static final long TARGET_FILE_BYTES = 32L << 20;

@@ -66,18 +66,21 @@ public record StagingDirectory(ChunkIo io, Path directory) {
         return directory.resolve("%x-%x-%s".formatted(file.version(), file.sizeBytes(), file.name()));
     }
 
+    /** One thread reads all these files, so it uses the page cache for its read-ahead. */
     void readChanges(StoreFile file, ChangeFile.BlockConsumer consumer) throws IOException {
-        try (InputStream stream = io.openStream(getPath(file))) {
+        try (InputStream stream = Files.newInputStream(getPath(file))) {
             ChangeFile.readBlocks(stream, file.sizeBytes(), consumer);
         }
     }
 
     private void verifyChecksums(StoreFile file) throws IOException {
         if (ChangeFile.isChangeFile(file.name())) {
-            readChanges(file, _ -> {});
+            try (InputStream stream = io.openStream(getPath(file))) {
+                ChangeFile.readBlocks(stream, file.sizeBytes(), _ -> {});
+            }
         } else if (SnapshotInstaller.isManifest(file.name())) {
             new RocksLogFile(getPath(file)).checkValidUpTo(file.sizeBytes());
-        } else if (file.name().endsWith(".blob")) {
+        } else if (file.isBlobFile()) {
             try (InputStream stream = io.openStream(getPath(file))) {
                 BlobFileCheck.verifyFile(stream, file.sizeBytes());
             }

@@ -27,6 +27,7 @@ final class ColdOptions implements Closeable {
 
     private static final int FILTER_BITS_PER_KEY = 12;
     private static final int BACKGROUND_JOB_COUNT = 3;
+    private static final int BULK_FLUSH_COUNT = 3;
     private static final int BLOCK_BYTES = 8192;
     private static final int FASTEST_COMPRESSION_LEVEL = 1;
     private static final double MEMTABLE_FILTER_FRACTION = 0.01;
@@ -59,12 +60,22 @@ final class ColdOptions implements Closeable {
     private static final double MAX_OBSOLETE_FILE_RATIO = 2;
 
     private final StorageSettings settings;
+    private final boolean bulkWrite;
     private final TableWritePacer pacer = new TableWritePacer();
     private final LRUCache blockCache;
     private final CompressionOptions compressionOptions = new CompressionOptions().setLevel(FASTEST_COMPRESSION_LEVEL);
     private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
 
     ColdOptions(StorageSettings settings) {
+        this(settings, false);
+    }
+
+    /**
+     * @param bulkWrite whether the tables are a clone that takes its source's log. They flush in parallel, and leave the
+     *     compaction of the records until after the installation, where it runs once. See journal/transfers.md.
+     */
+    ColdOptions(StorageSettings settings, boolean bulkWrite) {
+        this.bulkWrite = bulkWrite;
         this.settings = settings;
         blockCache = new LRUCache(settings.getBlockCacheBytes(), AUTOMATIC_SHARD_BITS, false, INDEX_CACHE_FRACTION);
     }
@@ -96,8 +107,10 @@ final class ColdOptions implements Closeable {
         }
     }
 
+    @SuppressWarnings("deprecation") // The number of jobs would also start three times as many compaction threads.
     DBOptions createDatabaseOptions() {
         return RocksDatabase.createOptions()
+                .setMaxBackgroundFlushes(bulkWrite ? BULK_FLUSH_COUNT : -1)
                 .setMaxOpenFiles(DescriptorLimits.ofProcess().getMaxTableFileCount())
                 .setAtomicFlush(true)
                 .setAvoidFlushDuringShutdown(true)
@@ -120,6 +133,8 @@ final class ColdOptions implements Closeable {
         properties.setProperty("blob_compression_opts", "{level=%s}".formatted(FASTEST_COMPRESSION_LEVEL));
         return ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)
                 .setWriteBufferSize(settings.getMemtableBytes())
+                .setMaxWriteBufferNumber(1 + (bulkWrite ? BULK_FLUSH_COUNT : 1))
+                .setDisableAutoCompactions(bulkWrite && family == ColdFamily.RECORDS)
                 .setMemtableWholeKeyFiltering(true)
                 .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_FRACTION)
                 .setCompressionType(CompressionType.ZSTD_COMPRESSION)

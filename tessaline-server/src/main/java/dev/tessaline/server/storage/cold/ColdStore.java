@@ -58,21 +58,21 @@ public final class ColdStore implements Closeable {
     private long erasurePosition;
 
     public ColdStore(DataDirectory directory, StorageSettings settings) throws IOException {
-        this(directory.getTablesDirectory(), directory::checkNotReplaced, settings, settings);
+        this(directory.getTablesDirectory(), directory::checkNotReplaced, settings, false);
     }
 
     /** Opens tables that belong to no data directory. */
     public ColdStore(Path directory, StorageSettings settings) throws IOException {
-        this(directory, () -> {}, settings, settings);
+        this(directory, () -> {}, settings, false);
     }
 
-    private ColdStore(
-            Path directory, DiskSpace.Action pathCheck, StorageSettings settings, StorageSettings cacheSettings)
+    private ColdStore(Path directory, DiskSpace.Action pathCheck, StorageSettings settings, boolean clone)
             throws IOException {
         this.directory = directory;
         try (var resources = new ResourceScope()) {
-            coldOptions = resources.add(new ColdOptions(settings));
-            cache = resources.add(new RecordCache(cacheSettings));
+            coldOptions = resources.add(new ColdOptions(settings, clone));
+            cache = resources.add(
+                    new RecordCache(clone ? new StorageSettings(StorageSettings.MIN_MEMORY_BYTES) : settings));
             tokenFilter = new TokenFilter(ScanKind.ROW_KEYS, settings.getTokenFilterBytes());
             promiseFilter = new TokenFilter(ScanKind.PROMISE_KEYS, settings.getPromiseFilterBytes());
             database = new RocksDatabase(
@@ -100,8 +100,7 @@ public final class ColdStore implements Closeable {
      */
     public static ColdStore openClone(Path directory, StorageSettings settings) throws IOException {
         try (var resources = new ResourceScope()) {
-            ColdStore clone = resources.add(new ColdStore(
-                    directory, () -> {}, settings, new StorageSettings(StorageSettings.MIN_MEMORY_BYTES)));
+            ColdStore clone = resources.add(new ColdStore(directory, () -> {}, settings, true));
             clone.getPacer().setUnlimited(true);
             clone.loadCheckpoint();
             resources.release();

@@ -29,7 +29,8 @@ record TableReplacement(Path directory) {
         Path completed = directory.resolve(COMPLETED_NAME);
         if (Files.exists(committed)) {
             for (Path oldFile : listFiles(directory)) {
-                Files.delete(oldFile);
+                // The file manager of the closed instance may still be deleting its obsolete files.
+                Files.deleteIfExists(oldFile);
             }
             for (Path newFile : listFiles(committed)) {
                 Files.createLink(directory.resolve(newFile.getFileName()), newFile);

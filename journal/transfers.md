@@ -1,0 +1,108 @@
+# Moving a node as files
+
+## Problem
+
+A machine holds 150-450 GB, and its group has two copies until a rebuild ends. [Streaming](streaming.md) took half an hour to several hours for that. These figures are of 0.6.0 with 4 GB on three nodes of
+two cores, mostly single runs, as small/large values. "Loaded" means 33,750 requests/s.
+
+| Operation | Idle, MB/s of data | Loaded | CPU, s/GB on source + receiver |
+|---|---|---|---|
+| Rebuild | 184/296 | 97-125/124 | 6+10/4+6 |
+| Replacement of a running node | 197/263 | 138/77 | 6+9/5+7 |
+| Join | 134/175 | 44-71/80 | 7+11/5+9 |
+| Leave | 155/205 | 17-51/26 | 8+9/7+7 |
+| Catch-up by comparison, 15% missed | 34/183 | 12/67 | 78+48/4+10 |
+| A prototype that copied table files | 1,080-1,820/3,200-3,450 | 590-610 when paced | 0.13+0.5/0.16+0.22 |
+
+Zstandard took at least 35% of a receiver's samples, other RocksDB code 21%, and Java 19%. So no tuning of the stream could come near a copy of the compressed files. For values that compress
+3.1-fold, the limits in MB/s of data are 3,900 for a link of 10 Gbit/s, 5,000 for a disk that writes 1.6 GB/s, and 61,000 for CRC32C on one core.
+
+## One source
+
+A takeover chose the first source of a range by the parity of its last token, and every token of a token set is odd. It now hashes the token, and `StreamingScenariosTest` checks the shares. A cluster of one
+group still streams from one rack, because its whole ring is one range.
+
+## How the log gets across
+
+The tables alone are no state of the store: they can hold a value whose tombstone and purge are only in the log. And the takeover ends with a catch-up from both witnesses' logs, which wrap in a minute or two
+under load, long before 150 GB have arrived.
+
+| Option | Verdict |
+|---|---|
+| Spool the source's log and all later changes at the receiver, then pin one checkpoint of the tables | The first design. It needs a second log that grows with the duration, pins every file that a compaction replaces, and cannot resume after the source restarts. The cursor for the second witness expires anyway. Not built. |
+| Copy `ring.log` too, and reopen the directory | The log is overwritten during the copy, its size depends on the source's memory, and a reopening ends the claim. Not built. |
+| Merge the log's records through the receiver's log | A merge by version is not the source's state. The last form of a tombstone loses to every record, so the table's old value would return. Not built. |
+| **Copy the live files in passes, then take one short snapshot** | Chosen. Table files never change, so they are a cache that needs no validation, no state at the source and no recovery. Only the last step has a meaning in the protocol, and its length depends on the log, not on the store. |
+
+A file is identified by its name, size, inode and modification time. A name alone recurs after a rollback of the source's disk, and RocksDB checks the identity of tables but not of blob files.
+
+The snapshot exports the log while writes go on. Three cases were not obvious, and `LogExport` states the rules:
+
+- An entry that is overwritten during the export is skipped, and its successor may be a purge, which no change log reports. A second pass therefore reads each key that was written during the first.
+- The base of a [header update](promise-storage.md) counts as live. If it were exported and a checkpoint then took the update, it would replace a row that has the promise.
+- The tables are linked last, so an entry that a checkpoint takes first is in them.
+
+The review of the design set four conditions. The first three have a case in `StoreCloneTest`, and the last one mutations.
+
+| Condition | How it is met |
+|---|---|
+| Keep the tables' highest timestamp and flags | The receiver rewrites only the log positions in the checkpoint row. Promise rows are in the same family, and come with the files. |
+| Copy the log's erasures | Purges are exported as deletions, and range erasures are applied before the tables are linked. |
+| Install only into an empty store, and erase other ranges | Both are done on the staged copy or just before the one rename that commits it. |
+| Validate the source, inherit its bounds, record a gap | The source must vote in the same state before and after its snapshot. The clone then only yields cursors and bounds, and the takeover's ordinary transfers validate the claim and record the gap. |
+
+So the ownership protocol did not change, and a node falls back to streaming by starting the same transfers without a clone.
+
+## Verification
+
+A checksum per chunk would miss a bad block on the source's disk and a lost write on the receiver's. So the receiver reads each file back past the page cache, and checks the checksums within it. RocksDB has no call
+for blob files, so `BlobFileCheck` parses them.
+
+A test changes each byte of each kind of file in turn. **It found that RocksDB's `verifyChecksum` skips the partitions of a filter.** Opening the file reads them, but not if the block cache has them from an earlier
+copy, which is exactly the case of a file that is fetched again. Each verification now has a cache of its own.
+
+## Applying the log
+
+A log can hold four times a node's memory in live records, and those are not compressed yet. These are single runs of the receiver's step on four shared cores, with 1.7 GB in the log and 1.3 GB of tables:
+
+| Variant | Time | CPU |
+|---|---|---|
+| The tables' usual options | 12.8 s | 39 s |
+| Three flush threads, no compaction | 44 s | 49 s |
+| The same, but the side families compact (while other work took three of the cores) | 14.3 s | 20 s |
+
+We expected the second row to be the fastest. Each key looks for side rows to delete, and those lookups then probed 150 files in each of two families. The third row leaves one compaction for after the installation.
+
+## A catch-up beyond the log
+
+A comparison with both witnesses took 39 s where streaming everything took 24 s. Taking the witnesses in turn halved the bytes, but took 50 s. With clones the gap is several times as large.
+
+| Option | Verdict |
+|---|---|
+| Give up the ranges, and rebuild by takeover | It needs no new rule. But a witness that reboots meanwhile has no second witness, so the group would need an operator. Not built. |
+| Compare for some seconds, and clone if the projected time is longer | Small ranges vote within those seconds, and a copy that votes cannot be replaced. Not built. |
+| Send only the table files that are newer than the cursor | The best for large values and full disks. It needs a durable map from log positions to file numbers, and a lookup of every key in those files. Not built. |
+| **Stay an owner, stage a clone beside the copy, and swap** | Chosen. It needs space for both. |
+
+The swap erases an owner's copy, which may hold a write that only one witness has acknowledged too. After a crash it could then catch up from the other witness alone. So it first checks that both witnesses have
+followed its own log beyond the start of this process; `CopyReplacement` has the invariant.
+
+
+The first run on real processes found a race that no storage test had: RocksDB's file manager outlives a closed database, and was still deleting the erased tables while the swap listed them. The swap failed, the next
+opening completed it, and the catch-up went on by comparison. The swap now ignores a file that is already gone.
+
+## Results
+
+[docs/performance.md](../docs/performance.md#rebuilds) has the figures.
+
+## Not built: joins, leaves and the replacement of a running node
+
+They can use the same passes, staging and verification, but need another installation, because the receiver has tables of its own and takes stores meanwhile.
+
+- With a two-byte `SstPartitionerFixedPrefixFactory`, files end at slot boundaries, and have about 100 MB at 400 nodes. Small clusters would keep streaming. A prototype ingested half a ring into an open database at
+  1,160-1,390 MB/s, for 0.75 s of CPU per GB.
+- RocksJava 11.8.1 refuses files that a compaction wrote. Its library exports the C API, and setting `allow_db_generated_files` through `java.lang.foreign` worked.
+- Every level must be sent, after a compaction of level 0. The last level alone revived 9,020 deleted rows.
+- An ingestion of such files fails over an existing row or range deletion, and upper levels landed in level 0 of an empty receiver.
+- Blob files cannot be ingested, so large values would have to be compressed once, outside RocksDB. With table compression off, which models that, a stream moved 369 MB/s of stored bytes instead of about 70.
+- An export of column families has metadata that Java cannot serialize, and ingest-behind refuses overlapping files.
