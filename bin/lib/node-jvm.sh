@@ -151,12 +151,12 @@ add_node_jvm_options() {
   fi
 }
 
-# Appends to the array jvm_options. $@: the arguments of `proxy`. It reaches both limits only with values of several MiB.
+# Appends to the array jvm_options. $@: the arguments of `proxy`. The heap limit keeps the process within 256 MiB.
 add_proxy_jvm_options() {
-  jvm_options+=(-Xmx160m "-XX:MaxDirectMemorySize=$((MIN_DIRECT_MIB + $(get_tls_buffer_mib "$@")))m")
+  jvm_options+=(-Xmx120m "-XX:MaxDirectMemorySize=$((MIN_DIRECT_MIB + $(get_tls_buffer_mib "$@")))m")
   jvm_options+=(-XX:+ExitOnOutOfMemoryError -Xlog:async -XX:AsyncLogBufferSize=512k)
   # Requests leave little alive, so a collection of this young generation takes about a millisecond.
-  jvm_options+=(-XX:+UseSerialGC -Xms48m -Xmn24m -XX:CICompilerCount=2 -XX:TrimNativeHeapInterval=10000)
+  jvm_options+=(-XX:+UseSerialGC -Xms40m -Xmn16m -XX:CICompilerCount=2 -XX:TrimNativeHeapInterval=10000)
   jvm_options+=(-XX:InlineSmallCode=1000 -XX:FreqInlineSize=150 -XX:LoopUnrollLimit=16)
   jvm_options+=(-XX:+UseCompactObjectHeaders --sun-misc-unsafe-memory-access=allow
     -Dio.netty.leakDetection.level=disabled)

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class ProxyRuntime {
     private static final Duration CLIENT_DRAIN_TIMEOUT = Duration.ofSeconds(5);
 
-    /** The limits on queues and buffers follow from this share of the heap that bin/lib/node-jvm.sh sets. */
+    /** The limits on queues and buffers follow from this. They keep under 90 MiB alive: see journal/proxy.md. */
     private static final long HEAP_BYTES = 128L << 20;
 
     /** A value of the maximum size goes to three replicas at once, and a silent one may hold half of this. */
