@@ -42,8 +42,9 @@ No rule of the quorums, of recording or of restarts has changed. The takeover ha
 - On real processes, the second of two deaths was healed 13 s late: the witness's consent for the first rack was still valid. It now ends when the exclusion is known.
 - The healing record made the largest possible gossip entry 28 bytes too long for a datagram, so a node now publishes 28 accusations at most instead of 32.
 - A standby member used to join at once if its rack had no tokens, to cover concurrent removals. A node that restarts learns of its exclusion before gossip shows its
-  successor, so it took new tokens, and half of the rack moved again. Real processes showed that in one of five runs, and the simulator, whose gossip is faster, never. The rule is gone:
+  successor, so it took new tokens, and half of the rack moved again. Real processes showed that in two of five runs, and the simulator, whose gossip is faster, never. The rule is gone:
   an empty rack needs an operator, as before. Every change of the token map by healing now has consent, or only releases tokens.
+  The release had the same flaw for a spare on an old disk, and now waits for 10 s of contact.
 - Wrong guess: that the witnesses' timers suffice. In a rack of one node and one spare, they see an outage of the rack as one death, and the spare would replace the node
   if it booted first. The spare needs the whole delay too.
 

@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +36,11 @@ final class HealingInitiator {
     /** The evidence of a witness lags behind the DOWN verdict by less than this. */
     private static final Duration BLOCKED_THRESHOLD = Duration.ofSeconds(15);
 
-    /** A competing spare that wins the tokens may be about to release them itself, which would leave them vacant. */
-    private static final int MIN_LOST_CHECK_COUNT = 20;
+    /**
+     * Released tokens are vacant if the predecessor is OUT in other views, or if a competing spare releases them too. So
+     * the cause must last for this many retries, in which gossip arrives.
+     */
+    private static final int MIN_RELEASE_CHECK_COUNT = 10;
 
     private final HealingContext context;
     private final MembershipService membership;
@@ -51,7 +53,8 @@ final class HealingInitiator {
     /** Whether a check is scheduled, or a step is running that schedules one. */
     private boolean active;
 
-    private int lostCheckCount;
+    private int releaseCheckCount;
+    private boolean predecessorRemains;
 
     private static final class Attempt {
         final long dueNanos;
@@ -115,14 +118,15 @@ final class HealingInitiator {
         Member local = context.getLocalMember();
         Member predecessor = local.findRemainingPredecessor(membership);
         List<Member> dueSubjects = updateAttempts(local);
-        boolean lost = predecessor == null
-                && local.isSuccessor()
-                && membership.getTokenMap().hasLostTokens(local.id());
-        lostCheckCount = lost ? lostCheckCount + 1 : 0;
+        boolean lost = local.isSuccessor() && membership.getTokenMap().hasLostTokens(local.id());
+        if (predecessorRemains != (predecessor != null) || (predecessor == null && !lost)) {
+            releaseCheckCount = 0;
+        }
+        predecessorRemains = predecessor != null;
         if (predecessor != null) {
             finishReplacement(predecessor);
-        } else if (lostCheckCount >= MIN_LOST_CHECK_COUNT) {
-            releaseTokens("another node has taken them");
+        } else if (lost) {
+            releaseTokensIfPersistent("another node has taken them");
 
         } else if (!dueSubjects.isEmpty()) {
             beginExclusion(dueSubjects.getFirst(), policy.isSpreading(local, dueSubjects.getFirst()));
@@ -189,14 +193,6 @@ final class HealingInitiator {
     }
 
     private void finishReplacement(Member predecessor) {
-        Consumer<String> onRefusal = refusal -> {
-            // A competing spare may have excluded the predecessor. The token map then decides between the two.
-            if (context.getLocalMember().findRemainingPredecessor(membership) == null) {
-                scheduleCheck(CHECK_INTERVAL);
-            } else {
-                releaseTokens(refusal);
-            }
-        };
         consent.requestConsent(
                 predecessor,
                 false,
@@ -204,10 +200,10 @@ final class HealingInitiator {
                     if (isDue(predecessor) && context.getLocalMember().isSuccessor()) {
                         excludeMember(predecessor, "this node rebuilds its ranges");
                     } else {
-                        onRefusal.accept("healing of %s is no longer due".formatted(predecessor.name()));
+                        releaseTokensIfPersistent("healing of %s is no longer due".formatted(predecessor.name()));
                     }
                 },
-                onRefusal);
+                this::releaseTokensIfPersistent);
     }
 
     private void excludeMember(Member subject, String consequence) {
@@ -223,7 +219,12 @@ final class HealingInitiator {
         });
     }
 
-    private void releaseTokens(String cause) {
+    private void releaseTokensIfPersistent(String cause) {
+        releaseCheckCount = membership.isIsolated() ? 0 : releaseCheckCount + 1;
+        if (releaseCheckCount < MIN_RELEASE_CHECK_COUNT) {
+            scheduleCheck(RETRY_INTERVAL);
+            return;
+        }
         context.environment().log().info("releasing the inherited tokens: " + cause);
         membership.publishChange(
                 local -> local.isSuccessor() ? local.withState(NodeState.OUT) : local,

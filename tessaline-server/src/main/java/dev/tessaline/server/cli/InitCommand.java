@@ -49,7 +49,9 @@ final class InitCommand extends ClientCommand {
         waiter.waitUntilDone(() -> describeWarmUp(admin.fetchStatus()));
         System.out.printf(
                 "The cluster of %d nodes is ready.%n",
-                admin.fetchStatus().nodes().size());
+                admin.fetchStatus().nodes().stream()
+                        .filter(node -> !node.state().isStandby())
+                        .count());
     }
 
     private static Optional<String> describeWarmUp(StatusDocument status) {

@@ -23,6 +23,7 @@ import dev.tessaline.core.ring.NodeTokens;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
@@ -363,6 +364,30 @@ class SpareReplacementTest {
                 .containsExactlyInAnyOrderElementsOf(expectedTokens);
         assertThat(scenario.cluster.getNodes().sumCounter("ownership_events", "event", "handoff_started"))
                 .isZero();
+    }
+
+    @Test
+    void spareOnAnOldDiskKeepsTheTokensOfTheNodeThatItHasExcluded() {
+        HealingScenario scenario = new HealingScenario(3);
+        SimulatedNode spare = scenario.addSpare(0);
+        NetworkRule transferBlock = scenario.blockTransfers(spare);
+        scenario.ownerA.retire();
+        scenario.awaitState(spare, NodeState.JOINING);
+        DiskImage image = spare.getDisk().getImage().copy();
+        scenario.awaitClaim();
+        NetworkRule gossipBlock = scenario.cluster
+                .getNetwork()
+                .drop(packet -> packet.destination().equals(spare.getHost())
+                        && packet.lane() == Lane.DATAGRAM
+                        && packet.requestType() != NodeMessages.GET_PROGRESS.type());
+
+        spare.restartWithDisk(disk -> disk.rollBack(image));
+        scenario.cluster.runFor(Duration.ofSeconds(30));
+        gossipBlock.remove();
+        transferBlock.remove();
+
+        scenario.verifyFinalState();
+        assertThat(spare.getMember().state()).isEqualTo(NodeState.NORMAL);
     }
 
     @Test
