@@ -19,7 +19,6 @@ final class LatencyEvents {
 
     private final LoadGenerator generator;
     private final List<EndedEvent> endedEvents = new ArrayList<>();
-    private final List<String> summaryRows = new ArrayList<>();
     private @Nullable Event openEvent;
 
     LatencyEvents(LoadGenerator generator) {
@@ -54,16 +53,12 @@ final class LatencyEvents {
             System.out.printf(
                     "RESULT %s: %s%n",
                     event.name(), event.target().formatResult(timeline, event.startSeconds(), endSeconds, steady));
-            summaryRows.add(formatSummary(event, timeline, endSeconds, steady));
+            System.out.println(formatSummary(event, timeline, endSeconds, steady));
         }
         endedEvents.clear();
     }
 
-    /** Prints what clients saw of each event, from its first second on. */
-    void printSummary() {
-        summaryRows.forEach(System.out::println);
-    }
-
+    /** Describes what clients saw of {@code event}, from its first second on. */
     private static String formatSummary(Event event, Timeline timeline, double endSeconds, LatencySummary steady) {
         List<Double> p99s = timeline.splitIntoWindows(event.startSeconds(), endSeconds, 1).stream()
                 .map(window -> window.latency().count() == 0

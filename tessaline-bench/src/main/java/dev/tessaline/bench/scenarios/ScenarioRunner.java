@@ -98,7 +98,6 @@ public final class ScenarioRunner {
         }
         load.stop();
         load.printFailures();
-        events.printSummary();
         return load.getProblems();
     }
 
