@@ -71,6 +71,8 @@ that paused or died. The key's later reads timed out behind it as well.
 - A batch with a `SET` now stays with its coordinator, and races as before.
 - A lease ends the wait after a quarter of the timeout. Simply giving up earlier would let a paused home apply the write
   after its successors. A fixed short deadline would fail a slow disk, so each answer extends the lease.
+- With nine nodes on three vCPUs, five writes of 3.67 M calls then ended `UNCERTAIN` after 0.5-0.9 s, probably since their
+  home had stalled. So the lease now runs out only if another command waits, or the home is DOWN.
 - A read of the batch fails only if its own connection sent a write after it.
 
 A forwarded conditional write still depends on its home. The coordinator could fence the home with a higher ballot, but

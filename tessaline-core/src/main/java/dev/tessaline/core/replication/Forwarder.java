@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * share their proposals. The key's later requests wait, as behind any batch. Confined to one data loop.
  *
  * <p>Once a write has been sent, only its home may run it. The home gives it a version only during a
- * <i>lease</i>, which the sender extends while the home answers. When the lease ends, the write is UNCERTAIN, and the
+ * <i>lease</i>, which the sender extends while the home answers or nothing else waits.
+ * When the lease ends, the write is UNCERTAIN, and the
  * key's later requests still have time to run. A batch of reads returns to its coordinator as soon as the home is late.
  */
 final class Forwarder {
@@ -208,7 +209,14 @@ final class Forwarder {
             });
         }
 
+        private void extendLease() {
+            leaseEndNanos = rounds.getTimeNanos() + timeoutNanos / LEASE_DIVISOR;
+        }
+
         private void sendWrites() {
+            if (!operation.batch.hasSuccessors() && rounds.getCluster().isUp(home.getNode())) {
+                extendLease();
+            }
             long deadlineNanos = operation.batch.getFirst().getDeadlineNanos();
             long leaseMarginNanos = Math.max(0, deadlineNanos - leaseEndNanos);
             long remainingNanos = deadlineNanos - leaseMarginNanos - rounds.getTimeNanos();
@@ -239,7 +247,7 @@ final class Forwarder {
 
         private void handleOutcomes(List<ForwardCodec.Outcome> outcomes) {
             if (outcomes.isEmpty()) {
-                leaseEndNanos = rounds.getTimeNanos() + timeoutNanos / LEASE_DIVISOR;
+                extendLease();
             } else if (matchesRequests(outcomes)) {
                 finishBatch(outcomes);
             }

@@ -174,6 +174,10 @@ final class KeyQueue {
             return Objects.requireNonNull(first);
         }
 
+        boolean hasSuccessors() {
+            return firstSuccessor != null;
+        }
+
         int countRequests() {
             int count = 0;
             for (KeyRequest request = first; request != null; request = request.next) {

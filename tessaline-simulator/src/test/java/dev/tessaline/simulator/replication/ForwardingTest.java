@@ -180,8 +180,10 @@ class ForwardingTest extends ProposalFixture {
     void aWriteThatArrivesAfterItsLeaseDoesNotUndoALaterOne() {
         contendKey();
         NetworkRule held = network.hold(ForwardingTest::isBatch);
-        assertThat(cluster.awaitFailure(proposer.delete(KEY))).isEqualTo(RequestException.Kind.UNCERTAIN);
+        CompletableFuture<?> late = proposer.delete(KEY);
+        runFor(5);
         cluster.awaitResult(proposer.set(KEY, "repeated"));
+        assertThat(cluster.awaitFailure(late)).isEqualTo(RequestException.Kind.UNCERTAIN);
 
         held.release();
         runFor(100);
@@ -242,6 +244,21 @@ class ForwardingTest extends ProposalFixture {
 
         assertThat(cluster.awaitResult(result)).isEqualTo(2);
         assertThat(proposer.host.getMetrics().getCount("coordinator_proposals")).isZero();
+    }
+
+    @Test
+    void aWriteOutlastsAPauseOfItsHomeIfNothingWaitsBehindIt() {
+        contendKey();
+        network.addSendListener(packet -> {
+            if (isBatch(packet) && batches.size() == 1) {
+                home.host.pause(Duration.ofMillis(900));
+            }
+        });
+
+        CompletableFuture<Long> result = startIncrement(proposer);
+
+        assertThat(cluster.awaitCompletion(result)).isGreaterThan(Duration.ofMillis(900));
+        assertThat(result.join()).isEqualTo(2);
     }
 
     @Test
