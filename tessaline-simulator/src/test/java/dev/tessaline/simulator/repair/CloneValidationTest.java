@@ -72,7 +72,7 @@ class CloneValidationTest {
         source.setState(TokenRange.ALL, ReplicaState.NONE);
         source.service.getRangeTransfer().discardCopy(RangeSet.ALL, _ -> {});
         cluster.simulation.runFor(Duration.ofSeconds(1));
-        heldRequests.remove();
+        heldRequests.release();
 
         assertThat(result.waitForMergedRanges()).isEqualTo(RangeSet.EMPTY);
         assertThat(receiver.getCount("streaming_clones")).isZero();
