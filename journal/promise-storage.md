@@ -67,9 +67,18 @@ The target was at most 5% more CPU for keys without conditional writes. [perform
 | In turns on a quiet host (waits of 1-3 s) | Mixed workloads are level at their peak. Only `SET`s at a fixed rate cost 12% more, against 2% less side by side. **That misses the target, and is unexplained.** |
 
 In a profile of the mixed workload, the header read after each store had 3.2% of the Java samples, two thirds of it in the prefetch. It is the first suspect. The commit thread already sees each promise as it merges,
-and its order is all that the vote rule needs. So it could report that a batch met none, and the replica could skip the reads. That is not built.
+and its order is all that the vote rule needs. So it now marks each record that it stored unchanged, and the replica votes on those without a read. A mark per record, and not per batch, keeps one
+key with a promise from slowing the others.
 
-Side by side, the write-only runs of 0.7.0 had a p99 of 150-670 ms in all six pairs, and those of 0.6.0 5-33 ms. Alone, its longest request took 73 ms, and no JVM pause reached 100 ms. The cause was not found.
+| Only `SET`s at 25,000/s; nodes of one core on a busy machine, in turns | CPU per request, µs |
+|---|---|
+| 0.6.0 | 82.8, 80.2, 80.9 |
+| 0.7.0 with direct client sockets, and the marks switched off | 75.6, 65.4, 72.3 |
+| With the marks | 72.4, 73.9, 73.7 |
+
+**The target is met, but the suspect was wrong, or at least not shown right.** The marks' own gain is below the noise; by the profile it is about 3% of the Java time. The rest comes from other changes to the request path, and the 12% stays unexplained.
+
+Side by side, the write-only runs of 0.7.0 had a p99 of 150-670 ms in all six pairs, and those of 0.6.0 5-33 ms. Alone, its longest request took 73 ms, and no JVM pause reached 100 ms. The likely cause is [a neighbour's deleted files](disk-stalls.md#deleting-files-stalls-the-disk-too).
 Tables with many promises were not timed under blind writes; `PromiseFilterTest` only counts their lookups.
 
 ## Tests
