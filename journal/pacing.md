@@ -40,9 +40,39 @@ The return's figure includes the slots that go back to a cold process. [moves-un
 
 On 30 machines with the first version, a node that was down for 36 s caught up in 45 s at 16-38 MB/s, with no refusal (one run).
 
+## An absolute objective
+
+The rule above tolerates 0.24 ms over the baseline at 50 MB/s, whatever clients would accept, and ignores that a range has two copies. With 4 GB per node and 33,750 requests/s,
+six joins and leaves of 0.6.0 ran at 17-71 MB/s with a p99 of 7.2-10.1 ms. A fixed minimum of 100 MB/s gave 66-79 MB/s at 8.3-10.1 ms. A prototype that sent files
+unpaced raised p99 from about 4 ms to about 40.
+
+A sample now counts as congestion only if it exceeds both the old tolerance and its part of `--latency-objective-ms`.
+
+| Question | Options | Choice |
+|---|---|---|
+| Replace the relative rule? | With the objective alone, a cluster whose usual p99 is 25 ms would move at 2 MB/s. | Both rules. The old one decides where the objective is missed anyway. |
+| Minimum rate | A fixed 250 MB/s suits 150 GB, but exceeds a link of 1 Gbit/s and disturbs small nodes for nothing. | The node's size on disk per 10 minutes |
+| Force the minimum? | Above the capacity of a link, a forced rate fills its queue until requests fail. | Below the minimum, the objective is 50 ms. |
+| Nodes behind proxies | They time no rounds. Stores show the disk, but not reads, the CPU or the link. | Also disk reads, the lateness of the data loops, and a ping to two peers per sample |
+| Quiet periods | They cost 6% of the rate, and serve only the relative rule. | Skipped above 32 MB/s while every baseline is within the objective |
+
+Simulated, by `StreamingRateTest`; the p99 is that of one round:
+
+| Model | MB/s | p99, ms |
+|---|---|---|
+| Each 100 MB/s adds 1 ms; the old rule | 50 | 1.9 |
+| The same, with the objective | 420 | 5.6 |
+| A link of 125 MB/s, of which clients leave 88 | 83 | 7.8 |
+| The same behind proxies | 66 | 3.6 |
+| A minimum of 500 MB/s on a link of which clients leave 38 | 35 | 36 |
+
+The first minimum only relaxed the objective below it. Each overshoot then threw the rate far under it, and 200 MB/s gave 180. The strict objective now lowers the rate no further than the minimum.
+
+The comparison of nodes for slot shares had the same blind spot: without rounds on any peer, it tolerated 40 ms. Nodes that coordinate nothing now compare their stores, disk reads and loop waits.
+
 ## Still open
 
-- Coordinators that neither send nor receive have no say in the rate.
+- Coordinators and proxies that neither send nor receive have no say in the rate, so the objective is not measured at the client.
 - A node that is saturated leaves requests in its sockets, where no round measures them.
 - Losing a third of the capacity during a move is tested only in the model.
 - A source reads each value that is only in the log's file by itself. With values of 1 KB that was half of its streaming CPU time.
