@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.Message;
 import dev.tessaline.core.replication.protocol.RequestBatch;
+import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.wire.WireWriter;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -121,6 +125,25 @@ class ProxyConnectionTest {
         node.getDataLoop(first.loopIndex).execute(first.reservation::cancel);
 
         assertThat(stores.poll(30, TimeUnit.SECONDS)).isNotNull();
+    }
+
+    /** Five delays that double from 50 ms, each shortened by at most half, take at least 775 ms. */
+    @Test
+    void aProxyReconnectsEverLessOften() throws Exception {
+        TestPeer proxy = startProxy(PROXY_SECRET);
+        try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            listener.setSoTimeout(30_000);
+            var address = new NodeAddress("127.0.0.1", listener.getLocalPort() - 1000);
+            long startNanos = System.nanoTime();
+            proxy.getLoop(Lane.DATA)
+                    .scheduleRepeatedly(Duration.ofMillis(5), () -> proxy.send(Lane.DATA, address, "text"));
+
+            for (int count = 0; count < 6; count++) {
+                listener.accept().close();
+            }
+
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(775));
+        }
     }
 
     @Test
