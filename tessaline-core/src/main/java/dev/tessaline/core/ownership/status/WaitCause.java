@@ -4,8 +4,8 @@ package dev.tessaline.core.ownership.status;
 public enum WaitCause {
     WITNESS(
             true,
-            "the peer does not answer as the owner in its rack; restart it, or if two racks lost the range,"
-                    + " run recover --accept-data-loss"),
+            "the peer does not answer as the owner in its rack; restart it, or remove it if it is gone for good;"
+                    + " if two racks lost the range, run recover --accept-data-loss"),
     BOTH_WITNESSES(
             true,
             "the peer does not answer in its role, and this node has no proof that its own disk is current; restart"
