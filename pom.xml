@@ -20,7 +20,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <argLine>--enable-native-access=ALL-UNNAMED --add-exports=java.base/sun.nio.ch=ALL-UNNAMED -Xmx4g</argLine>
+    <!-- With large regions, arrays of up to 4 MiB have no padding, so tests can count their bytes. HeapPaddingTest covers padding. -->
+    <argLine>--enable-native-access=ALL-UNNAMED --add-exports=java.base/sun.nio.ch=ALL-UNNAMED -Xmx4g -XX:G1HeapRegionSize=32m</argLine>
     <jqwik.database>target/jqwik-database</jqwik.database>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.*</errorprone.options>
   </properties>

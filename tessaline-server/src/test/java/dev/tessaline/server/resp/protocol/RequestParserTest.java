@@ -45,9 +45,6 @@ class RequestParserTest {
 
     @Test
     void mutatedInputIsParsedOrRefusedWithinTheBudget() {
-        // No argument within this budget has padding, which may exceed a budget, in any heap.
-        int maxBytes = 128 << 10;
-        var smallBudget = new BufferBudget(maxBytes, 10_000);
         String alphabet = "*$\r\n-09\"'\\ x";
         int protocolErrorCount = 0;
         for (int trial = 0; trial < 10_000; trial++) {
@@ -59,7 +56,7 @@ class RequestParserTest {
                         .repeat(random.nextInt(1, 9));
                 input.replace(index, index + random.nextInt(3), replacement);
             }
-            BufferBudget.Account account = smallBudget.openAccount();
+            BufferBudget.Account account = budget.openAccount();
             try {
                 assertThat(parseInPieces(input.toString(), account)).noneMatch(List::isEmpty);
             } catch (ProtocolException _) {
@@ -69,7 +66,7 @@ class RequestParserTest {
             account.close();
         }
         assertThat(protocolErrorCount).isBetween(1000, 9900);
-        assertThat(smallBudget.openAccount().tryReserve(maxBytes, BufferBudget.Priority.OLDEST))
+        assertThat(budget.openAccount().tryReserve(1 << 20, BufferBudget.Priority.OLDEST))
                 .isTrue();
     }
 
