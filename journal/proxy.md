@@ -78,7 +78,7 @@ What cannot be repaired is a version that no write can exceed. So the limit is 1
 | The same with TLS, handshakes beside the nodes' loops | 2.7 s | 318 |
 | The same, and beside the proxies' loops | 2.4 s | 87 |
 
-A fixed timeout of 3 s for those connections failed more, since proxies then served without a majority of them.
+With a fixed timeout of 3 s for those connections, requests failed too, so a proxy now waits for those to two racks.
 The remaining failures with TLS all fell in the start, which saturated the four CPUs for 17 s. A success after 2.4 s, beyond the
 deadline, shows that the loop which 500 proxies share had stalled. So we attribute them to the test, but have not shown that on
 separate machines. The restart and the reconnects that followed failed no request. The test keeps 200 proxies for TLS.
