@@ -85,3 +85,9 @@ each, in one run at 830,000/s on a host that was then near saturation.
 
 One mode's median p99 varied fourfold between its own periods, so only the last row may be a gain. It gives up the penalties that take a paused or slow peer out of the path
 within milliseconds, and was dropped. Moving connections between loops is the untried remedy.
+
+## Two loops on two CPUs
+
+A node on exactly two CPUs now pins one loop to each, and leaves the commit thread free. Nodes that share those CPUs each put one loop on either, so they stay balanced. Small nodes, and nodes under a quota, are not pinned.
+The evidence is from pinning 0.6.0 from outside, alternated within one run on tmpfs. The pipelined peak rose by 13% for 5% less CPU time per request. At 135,000 unpipelined requests/s,
+write p99 fell from 23 to 13 ms. We did not repeat that with the code as built.

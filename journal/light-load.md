@@ -1,0 +1,52 @@
+# CPU time under a light load
+
+## Problem
+
+The fleet sends 11,250 requests/s to each node, on many connections. There a request cost 182 µs on nodes of 4 cores, against 25 at saturation.
+Almost nothing was batched: a request took 10.8 system calls, 3.5 packets, two context switches and half a sync. Of 119 µs on nodes of 2 cores, 23 went to sends to peers,
+21 to receiving and `epoll`, and 16 to waking the commit thread and being woken by it. The goal was Valkey's CPU time, with a median under 1 ms.
+
+## Options
+
+Three nodes of 4 cores shared a disk on a 32-vCPU EPYC virtual machine that ran nothing else. A busy-polling C generator sent 33,750 requests/s over 1,152 connections.
+Temporary flags set the intervals within one cluster, for 1.2 s each, in three runs. All rows but the first use G1.
+
+| Data loops | Minimum turn, ms | Between commits, ms | CPU µs per request | Of that, commit thread | Median read, ms | Median write, ms |
+|---|---|---|---|---|---|---|
+| 3, ZGC | | | 189, 181, 187 | 28 | 0.23 | 0.9 |
+| 3 | | | 172, 177, 180 | 28 | 0.21 | 0.9 |
+| 3 | 0.25 | 1 | 124, 120, 129 | 14 | 0.60 | 1.9 |
+| 3 | 0.35 | | 116, 117, 122 | 23 | 0.75 | 1.8 |
+| 3 | 0.35 | 2 | 98, 95, 98 | 8 | 0.71 | 2.7 |
+| 3 | 0.45 | 2 | 85, 82, 86 | 8 | 0.86 | 2.9 |
+| 3 | 0.6 | 2 | 76, 70, 78 | 8 | 1.16 | 3.4 |
+| 1 | 0.35 | 1 | 63, 54, 60 | 12 | 0.98 | 2.6 |
+| 1 | 0.45 | 2 | 50, 50, 51 | 7 | 1.16 | 3.4 |
+
+Valkey took 90-94 µs at a median of 1.6-1.9 ms in the same runs, with six primaries and the project's own generator.
+
+So turns of 0.35 ms save 60 µs by themselves, and the commit interval another 19. A turn costs about 65 µs whatever it does, of which the kernel takes 55%: a timer, a halt,
+two packets and cold caches. A read waits half a turn on average, and one more for its peer's reply. Two thirds of the requests are reads, so the median of all is about the 75th percentile of reads.
+**We chose 0.4 ms and 2 ms,** the longest turn that can keep that under 1 ms.
+
+Earlier prototypes on nodes of 2 cores gained 5% each from committing on the data loop, which slowed a single write by 17-36%, and from delaying the third replica's stores. Neither was built.
+
+## When to batch
+
+A minimum turn lowers the rate of a closed loop. With 0.4 ms, 1,152 saturating connections got 7-13% fewer requests served, and one sequential client would get a fraction of its rate.
+The prototype batched from 48 active connections, which would have slowed the 50 of `redis-benchmark`.
+
+What matters is whether a client waits for replies, and its think time shows that. `IndependentLoadDetector` counts the inputs that arrive at least 4 ms after their connection's last output.
+A loop batches while it has 2,000 of those per second, and at most a quarter as many others.
+
+- A multiplexed connection with an open-loop load looks like a closed loop, and is not batched. Neither are the requests of proxies.
+- A sequential client beside such a load is slowed by the peers' turns, even if its own loop stops batching.
+- A node that batches looks about twice as slow as peers that do not, which would make it shed slots. We found that by reading `Fitness`. `LoadSampler` now discounts 2 ms.
+
+## Not built: fewer active loops
+
+One loop saves another 35 µs at the same turn, but its turns are busy for half of their length. Replies then often miss the next turn, and the median read alone takes 1 ms.
+At an equal median we estimate 65-70 µs. Connections would have to move between loops, and back within milliseconds when the load rises. Their detection of late writes rests on
+the pauses that their own loop has seen, so that needs a design of its own. `--data-loops 1` gives this saving to a node that never needs more than a third of its peak.
+
+Four loops on 4 cores did not help at the other end: 1,152 connections got 401,000-425,000 requests/s for 26-27 µs each, against 404,000-435,000 for 22-24 with three.
