@@ -17,7 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.LongSupplier;
 
-/** Runs the loads of {@link RateOptions} on one running cluster, and adds their results to a table. */
+/** Runs the loads of {@link RateTrialOptions} on one running cluster, and adds their results to a table. */
 final class RateTrial {
     /** The default interval of 0.5 ms would send separate clients' requests in bursts, which saves the servers wake-ups. */
     private static final Duration UNPIPELINED_FLUSH_INTERVAL = Duration.ofNanos(50_000);
@@ -36,13 +36,13 @@ final class RateTrial {
     /** {@code splitsBySlot} is for a system that refuses an MGET across hash slots. */
     record Servers(String name, List<NodeAddress> addresses, LongSupplier cpuNanos, boolean splitsBySlot) {}
 
-    private final RateOptions options;
+    private final RateTrialOptions options;
     private final Workload workload;
     private final Servers servers;
     private final RateTable table;
     private long violationCount;
 
-    RateTrial(RateOptions options, Workload workload, Servers servers, RateTable table) {
+    RateTrial(RateTrialOptions options, Workload workload, Servers servers, RateTable table) {
         this.options = options;
         this.workload = workload;
         this.servers = servers;
@@ -53,7 +53,7 @@ final class RateTrial {
     long runLoads() throws IOException, InterruptedException {
         LoadSettings load = LoadSettings.createDefault(options.pipelinedThreadCount);
         runChecked(RespSettings.DEFAULT, workload, load, this::measurePipelined);
-        if (options.includes(RateOptions.Load.UNPIPELINED) || options.includes(RateOptions.Load.LIGHT)) {
+        if (options.includes(RateTrialOptions.Load.UNPIPELINED) || options.includes(RateTrialOptions.Load.LIGHT)) {
             int connectionsPerThread =
                     Math.ceilDiv(options.connectionCount, servers.addresses().size() * options.unpipelinedThreadCount);
             runChecked(
@@ -71,12 +71,12 @@ final class RateTrial {
         generator.preloadKeys();
         var saturation = new Pacing.ClosedLoop(PEAK_CONCURRENCY);
         generator.warmUp(saturation, Duration.ofSeconds(options.warmUpSeconds));
-        if (options.includes(RateOptions.Load.PIPELINED) || options.includes(RateOptions.Load.OVERLOAD)) {
+        if (options.includes(RateTrialOptions.Load.PIPELINED) || options.includes(RateTrialOptions.Load.OVERLOAD)) {
             double peakRate = measurePeak(generator, "pipelined", saturation);
-            if (options.includes(RateOptions.Load.PIPELINED)) {
+            if (options.includes(RateTrialOptions.Load.PIPELINED)) {
                 measureRates(generator, "pipelined", options.pipelinedRates);
             }
-            if (options.includes(RateOptions.Load.OVERLOAD)) {
+            if (options.includes(RateTrialOptions.Load.OVERLOAD)) {
                 measureOverload(generator, peakRate);
             }
         }
@@ -86,11 +86,11 @@ final class RateTrial {
     private void measureUnpipelined(LoadGenerator generator) throws InterruptedException {
         var saturation = new Pacing.ClosedLoop(options.connectionCount);
         generator.warmUp(saturation, Duration.ofSeconds(options.warmUpSeconds).dividedBy(4));
-        if (options.includes(RateOptions.Load.UNPIPELINED)) {
+        if (options.includes(RateTrialOptions.Load.UNPIPELINED)) {
             measurePeak(generator, "unpipelined", saturation);
             measureRates(generator, "unpipelined", options.unpipelinedRates);
         }
-        if (options.includes(RateOptions.Load.LIGHT)) {
+        if (options.includes(RateTrialOptions.Load.LIGHT)) {
             measureRates(generator, "light", List.of(options.lightRate));
         }
     }

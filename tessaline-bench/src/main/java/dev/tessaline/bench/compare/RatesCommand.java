@@ -40,7 +40,7 @@ public final class RatesCommand implements Callable<Integer> {
     final ClusterOptions cluster = new ClusterOptions(3, 4, "8g");
 
     @Mixin
-    final RateOptions rates = new RateOptions();
+    final RateTrialOptions rates = new RateTrialOptions();
 
     @Mixin
     final WorkloadOptions workload =

@@ -7,7 +7,7 @@ import java.util.Locale;
 import picocli.CommandLine.Option;
 
 /** The loads of a {@link RateTrial}, which are the same for every system. */
-final class RateOptions {
+final class RateTrialOptions {
     private static final int MAX_SECONDS = 24 * 3600;
     private static final int MAX_RATE = 100_000_000;
 
