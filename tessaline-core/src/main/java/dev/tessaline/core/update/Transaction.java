@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  * @param watchedRevision if the key has another revision, nothing runs
  */
 public record Transaction(@Nullable Revision watchedRevision, List<KeyUpdate> updates) implements KeyUpdate, Encodable {
-    /** Bounds the work and the reply, since each update copies the value that it reads or changes. */
+    /** Bounds the results other than the largest. Only the memory for one copy of the value is reserved beyond this. */
+    public static final int MAX_FURTHER_RESULT_BYTES = 64 << 10;
+
+    /** Bounds the work, since each update copies the value that it reads or changes. */
     private static final int MAX_COPIED_BYTES = 2 * VersionedValue.MAX_VALUE_BYTES;
 
     static Transaction decode(WireReader reader) {
@@ -44,6 +47,7 @@ public record Transaction(@Nullable Revision watchedRevision, List<KeyUpdate> up
         results.writeVarInt(updates.size());
         KeyState changedState = null;
         long copiedBytes = 0;
+        int largestResultBytes = 0;
         for (KeyUpdate update : updates) {
             KeyState present = changedState == null ? state : changedState;
             copiedBytes += Objects.requireNonNullElse(present.getValue(), new byte[0]).length;
@@ -54,7 +58,15 @@ public record Transaction(@Nullable Revision watchedRevision, List<KeyUpdate> up
                                 .formatted(MAX_COPIED_BYTES));
             }
             UpdateResult result = update.apply(present, time);
+            int previousSize = results.size();
             KeyUpdateCodec.INSTANCE.writeResult(results, result);
+            largestResultBytes = Math.max(largestResultBytes, results.size() - previousSize);
+            if (results.size() - largestResultBytes > MAX_FURTHER_RESULT_BYTES) {
+                return UpdateResult.ofError(
+                        ("the results of a block, apart from the largest, must have at most %d bytes, and a read counts as the"
+                                        + " whole value; no command of this block was applied")
+                                .formatted(MAX_FURTHER_RESULT_BYTES));
+            }
             KeyState newState = result.newState();
             changedState = newState == null ? changedState : newState.applyExpiry(time.now());
         }

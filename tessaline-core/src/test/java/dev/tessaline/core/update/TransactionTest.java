@@ -28,6 +28,19 @@ class TransactionTest {
     }
 
     @Test
+    void blockReturnsALargeValueOnlyOnce() {
+        KeyUpdate grow = new SetRange(100_000, new byte[1]);
+
+        UpdateResult once = new Transaction(null, List.of(grow, ReadKey.RECORD, grow)).apply(KeyState.of(null), TIME);
+        UpdateResult twice =
+                new Transaction(null, List.of(grow, ReadKey.RECORD, ReadKey.RECORD)).apply(KeyState.of(null), TIME);
+
+        assertThat(Transaction.decodeResults(once)).hasSize(3);
+        assertThat(twice.error()).hasMessageContaining("must have at most 65536 bytes");
+        assertThat(twice.newState()).isNull();
+    }
+
+    @Test
     void eventTimeIsTheOneThatIsMostLikelyOutOfRange() {
         assertThat(createReports(5, 7, 6).getEventTimeMillis()).hasValue(7);
         assertThat(createReports(5, -1, 6).getEventTimeMillis()).hasValue(-1);

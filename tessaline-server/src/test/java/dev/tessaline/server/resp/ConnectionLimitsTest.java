@@ -58,6 +58,37 @@ class ConnectionLimitsTest {
         server.close();
     }
 
+    @Test
+    void openBlocksShareOneLimitUntilTheyEndOrTheirConnectionCloses() throws Exception {
+        try (var small = new TestServer(TestServer.createSettings(MAX_CONNECTION_COUNT, 512 << 10))) {
+            small.startServing(new TestClusterView(3));
+            String write = "SET key " + "v".repeat(60_000);
+            List<Client> clients = List.of(small.connect(), small.connect(), small.connect());
+            List<String> replies = new ArrayList<>();
+            for (Client other : clients) {
+                assertThat(other.runInline("MULTI")).isEqualTo("+OK");
+                replies.add(other.runInline(write).split(" ", -1)[0]);
+            }
+            assertThat(replies).containsExactly("+QUEUED", "+QUEUED", "-OVERLOADED");
+            Client last = clients.getLast();
+            assertThat(last.runInline("EXEC")).startsWith("-EXECABORT");
+
+            assertThat(clients.get(0).runInline("EXEC")).isEqualTo("*[+OK]");
+            assertThat(clients.get(0).runInline("MULTI")).isEqualTo("+OK");
+            assertThat(clients.get(0).runInline(write)).isEqualTo("+QUEUED");
+
+            assertThat(clients.get(1).runInline("QUIT")).isEqualTo("+OK");
+            String reply = "";
+            for (int attempt = 0; attempt < 2000 && !reply.equals("+QUEUED"); attempt++) {
+                Thread.sleep(5);
+                assertThat(last.runInline("MULTI")).isEqualTo("+OK");
+                reply = last.runInline(write);
+                assertThat(last.runInline("DISCARD")).isEqualTo("+OK");
+            }
+            assertThat(reply).isEqualTo("+QUEUED");
+        }
+    }
+
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',

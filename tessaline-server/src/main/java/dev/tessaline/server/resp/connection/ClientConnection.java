@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -295,6 +296,10 @@ public final class ClientConnection {
         task.runSoon();
     }
 
+    Semaphore getOpenBlockBytes() {
+        return server.getOpenBlockBytes();
+    }
+
     /** Gives up all commands and their memory, once the channel has closed. */
     void releaseCommands() {
         requests.forEach(UnansweredCommand::abandon);
@@ -302,6 +307,7 @@ public final class ClientConnection {
         blockingRequest = null;
         writer.discardBacklog();
         admission.close();
+        session.transaction.clear();
     }
 
     /** Frees what earlier commands have left behind, which an idle connection would hold for good. Call it periodically. */

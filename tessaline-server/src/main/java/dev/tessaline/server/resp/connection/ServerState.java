@@ -47,6 +47,7 @@ public final class ServerState {
     private final Duration requestTimeout;
     private final boolean proxy;
     private final Semaphore adminCommands = new Semaphore(MAX_CONCURRENT_ADMIN_COMMANDS);
+    private final Semaphore openBlockBytes;
     private final SlowLogRecorder slowLog;
     private final ClientMetrics metrics;
     private final AtomicInteger connectionCount = new AtomicInteger();
@@ -69,6 +70,7 @@ public final class ServerState {
                 .toList();
         this.requestTimeout = settings.requestTimeout();
         this.proxy = settings.proxy();
+        this.openBlockBytes = new Semaphore(TransactionCommands.computeOpenBlockLimit(settings.maxBufferedBytes()));
         this.refusalReportEndNanos = clock.getTimeNanos();
         this.slowLog = new SlowLogRecorder(clock, clusterClock);
         this.metrics = new ClientMetrics(metrics, connectionCount, dataLoops);
@@ -196,6 +198,10 @@ public final class ServerState {
 
     public BufferBudget getBudget() {
         return budget;
+    }
+
+    Semaphore getOpenBlockBytes() {
+        return openBlockBytes;
     }
 
     public Semaphore getAdminCommands() {

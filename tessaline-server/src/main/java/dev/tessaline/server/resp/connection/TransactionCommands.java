@@ -39,6 +39,9 @@ public final class TransactionCommands {
     /** An open block is outside the client buffers, which an idle connection must not hold. So it has a small limit. */
     private static final int MAX_BLOCK_BYTES = 64 << 10;
 
+    /** The open blocks of all connections may hold this part of the size of the client buffers, besides those. */
+    private static final int OPEN_BLOCK_DIVISOR = 4;
+
     private static final int STEP_OVERHEAD_BYTES = 128;
     private static final long ARGUMENT_OVERHEAD_BYTES = 32;
     private static final Reply QUEUED = Reply.ofStatus("QUEUED");
@@ -56,6 +59,10 @@ public final class TransactionCommands {
     public TransactionCommands(ClientMetrics metrics) {
         watchTimer = metrics.registerCommandTimer(runningWatch);
         execTimer = metrics.registerCommandTimer(runningExec);
+    }
+
+    static int computeOpenBlockLimit(long maxBufferedBytes) {
+        return Math.clamp(maxBufferedBytes / OPEN_BLOCK_DIVISOR, 2 * MAX_BLOCK_BYTES, Integer.MAX_VALUE);
     }
 
     public List<Command> getCommands() {
@@ -83,7 +90,7 @@ public final class TransactionCommands {
             throw CommandException.createArityError(definition.name());
         }
         Key key = parseKey(request);
-        if (definition.keys().countKeys(request.getArgumentCount()) > 1 || !block.tryBindKey(key)) {
+        if (definition.keys().countKeys(request.getArgumentCount()) > 1 || !tryBindKey(request, key)) {
             throw createSecondKeyError();
         }
         long stepBytes = STEP_OVERHEAD_BYTES
@@ -97,8 +104,25 @@ public final class TransactionCommands {
         }
         Step step = parseStep(request, definition);
         request.getConnection().checkRedirect(request, key.getToken(), Redirector.Effect.MULTI_KEY_WRITE);
+        reserveBytes(request, (int) stepBytes);
         block.addStep(step, (int) stepBytes);
         request.complete(QUEUED);
+    }
+
+    private static boolean tryBindKey(Request request, Key key) {
+        TransactionState block = request.getSession().transaction;
+        if (block.getKey() == null) {
+            reserveBytes(request, key.getBytes().length);
+        }
+        return block.tryBindKey(key);
+    }
+
+    /** An idle client may never end its block, so nothing waits for this memory. */
+    private static void reserveBytes(Request request, int byteCount) {
+        if (!request.getSession().transaction.tryReserve(request.getConnection().getOpenBlockBytes(), byteCount)) {
+            throw new CommandException(
+                    "OVERLOADED the open MULTI blocks of all connections have reached their limit; no command of this block is run");
+        }
     }
 
     private static void openBlock(Request request) {
@@ -118,7 +142,7 @@ public final class TransactionCommands {
         boolean wasIncomplete = watch.incomplete;
         watch.incomplete = true;
         Key key = parseKey(request);
-        if (request.getArgumentCount() > 2 || !block.tryBindKey(key)) {
+        if (request.getArgumentCount() > 2 || !tryBindKey(request, key)) {
             throw createSecondKeyError();
         }
         watch.incomplete = wasIncomplete;
@@ -155,7 +179,7 @@ public final class TransactionCommands {
                     request,
                     key,
                     transaction,
-                    block.getSizeBytes(),
+                    block.getSizeBytes() + (steps.size() > 1 ? Transaction.MAX_FURTHER_RESULT_BYTES : 0),
                     (operation, _) -> formatResults(steps, operation.getUpdateResult()));
         }
         block.clear();

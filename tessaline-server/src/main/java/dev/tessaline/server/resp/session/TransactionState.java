@@ -7,6 +7,7 @@ import dev.tessaline.core.store.Key;
 import dev.tessaline.server.resp.protocol.Reply;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,8 @@ public final class TransactionState {
     private boolean open;
     private boolean failed;
     private int sizeBytes;
+    private int reservedBytes;
+    private @Nullable Semaphore budget;
     private @Nullable Key key;
     private @Nullable Watch watch;
 
@@ -85,8 +88,23 @@ public final class TransactionState {
         sizeBytes += stepBytes;
     }
 
+    /** Takes {@code byteCount} from {@code sharedBudget} until {@link #clear}, or returns false. */
+    public boolean tryReserve(Semaphore sharedBudget, int byteCount) {
+        if (!sharedBudget.tryAcquire(byteCount)) {
+            return false;
+        }
+        budget = sharedBudget;
+        reservedBytes += byteCount;
+        return true;
+    }
+
     /** Ends the block and the WATCH. */
     public void clear() {
+        if (budget != null) {
+            budget.release(reservedBytes);
+        }
+        budget = null;
+        reservedBytes = 0;
         steps.clear();
         open = false;
         failed = false;
