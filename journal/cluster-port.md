@@ -52,8 +52,8 @@ A connection that sends commands on several slots is no longer redirected in a j
 ## phpredis
 
 Version 5.3.7 crashes when `MOVED` names an unknown node for a slot whose master has no replica. `CLUSTER SLOTS` now lists each node's client port as its replica, once per node.
-The true holders would triple the reply, and some libraries would then take a master for a replica. A node that phpredis has learned from `MOVED` still has no replica, so a second join can crash it.
-That follows from the library's behavior and was not run. A first redirect to the node's own client port should make it reload its map, but the node cannot tell phpredis from other libraries that send no name.
+The true holders would triple the reply, and some libraries would then take a master for a replica. A node that phpredis has learned from `MOVED` still has no replica, so a second join may crash it.
+That is an inference: one run with three joins in turn had no crash and no error. A first redirect to the node's own client port should make it reload its map, but the node cannot tell phpredis from other libraries that send no name.
 
 ## Crashes without probes
 
