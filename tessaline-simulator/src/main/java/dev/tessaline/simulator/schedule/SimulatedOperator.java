@@ -255,11 +255,12 @@ final class SimulatedOperator {
                 addNode(rack);
             }
         }
-        for (SimulatedNode node : nodes.getAllNodes()) {
+        for (SimulatedNode node : List.copyOf(nodes.getAllNodes())) {
             if (node.isRetired()
                     && (!deadNodes.contains(node) || blocksTakeover(node))
                     && !node.hasActiveDuplicate()
                     && limit.hasDamagedAnyRack()) {
+                addNodeIfLastOfRack(node);
                 tryRemoval(node);
             }
         }
@@ -290,6 +291,15 @@ final class SimulatedOperator {
         return state.role() == Role.OWNER
                 && (state.descriptor().isFenced(rack)
                         || (!state.voting() && epoch.sequence() == 0 && epoch.isAbove(Epoch.GENESIS)));
+    }
+
+    /** The removal of a rack's last member with tokens is refused with this advice, even if the rack has a spare. */
+    private void addNodeIfLastOfRack(SimulatedNode retired) {
+        if (nodes.getActiveNodes(retired.getRack()).stream()
+                .allMatch(node ->
+                        node.isMember() && node.getMember().state().isStandby() && isKnownActive(node, retired))) {
+            addNode(retired.getRack());
+        }
     }
 
     /** A spare takes only the tokens of a dead member, so it does not help a rack that has none to take. */
