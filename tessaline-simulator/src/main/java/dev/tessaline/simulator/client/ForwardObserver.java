@@ -8,6 +8,7 @@ import dev.tessaline.simulator.environment.Packet;
 import dev.tessaline.simulator.environment.SimulatedHost;
 import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
+import dev.tessaline.simulator.node.SimulatedProxy;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,10 +38,12 @@ final class ForwardObserver {
     @Nullable
     SimulatedNode findLateHome(SimulatedNode coordinator, List<Key> keys, Call call, long startNanos) {
         RequestException failure = call.getFailure();
+        SimulatedProxy proxy = nodes.findServingProxy(coordinator);
+        SimulatedHost host = proxy == null ? coordinator.getHost() : proxy.getHost();
         return failure == null || !failure.getKind().isTimeout()
                 ? null
                 : keys.stream()
-                        .map(key -> lastResends.get(new Source(coordinator.getHost(), key)))
+                        .map(key -> lastResends.get(new Source(host, key)))
                         .filter(resend -> resend != null && resend.timeNanos >= startNanos)
                         .map(resend -> nodes.getNode(resend.home.getName()))
                         .findFirst()
