@@ -101,7 +101,7 @@ public final class RebuildCommand extends RepairBenchmark implements Callable<In
         double seconds = (double) (System.nanoTime() - startNanos) / 1e9;
         System.out.printf(
                 "%s: %.1f GB in %.1f s, %.0f MB/s; CPU of all nodes %.2f s/GB; %.0f MB of files and %.0f MB of records; "
-                        + "peak memory %d MiB%n",
+                        + "peak memory %d MiB, of a witness %d%n",
                 name,
                 dataBytes / 1e9,
                 seconds,
@@ -109,7 +109,8 @@ public final class RebuildCommand extends RepairBenchmark implements Callable<In
                 (double) (nodes.getCpuNanos() - startCpuNanos) / dataBytes,
                 fetchMetric(node, "received_file_bytes_total") / 1e6,
                 fetchMetric(node, "received_bytes_total") / 1e6,
-                node.readPeakResidentBytes() >> 20);
+                node.readPeakResidentBytes() >> 20,
+                nodes.getNode(1).readPeakResidentBytes() >> 20);
     }
 
     /** The CPU time of the preload's compactions would count as that of the first rebuild. */
