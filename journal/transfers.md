@@ -93,7 +93,22 @@ opening completed it, and the catch-up went on by comparison. The swap now ignor
 
 ## Results
 
-[docs/performance.md](../docs/performance.md#rebuilds) has the figures.
+[docs/performance.md](../docs/performance.md#rebuilds) has the figures and the commands. The streaming runs there used the same build, with the clone disabled in the receiver.
+
+| Target, at 30 GB per node | Values of 16 KiB | Small values |
+|---|---|---|
+| 600 MB/s of data under load | Reached: 646-655, a sixth of the limit of a 10 Gbit/s link | Not measured. Loading 30 GB of them did not finish in the 8 minutes that the run allowed. |
+| Idle, at most 1.5 times a plain copy | **Missed:** 1.9-2.3 times. `--stream-rate` accounts for 1.4, and the log follows the files instead of overlapping them. | 4 times at 3.2 GB, where the log dominates |
+| 2 s of CPU per GB | Reached: 1.4-1.6 when idle | 8.3-9.1 at 3.2 GB |
+| p99 within 10 ms, no failed request | Reached: 8.8-8.9 ms | Not measured |
+| Within `--memory` | **Missed** by 20-43%, and by 36% on a witness. In a test of storage alone, a clone added 39 MB outside the heap. | Missed at `256m` |
+| 1.2 times the disk space | Not measured. A receiver holds the listed files, and the source's log once more in compressed form. | The same |
+| Joins and leaves at 400 MB/s | **Not built** | The same |
+
+Chunks still pass through the control loop, as frames of 508 KiB. File I/O, verification, the export and the installation run on storage's threads.
+
+The simulator passed 1,000 seeds with 297 clones, 57 of them in catch-ups. It also passed 1,500 seeds that were limited to short logs and whole groups, with 862 and 164. All six mutations are caught. One survived
+at first, because its test never delivered the request that it had held.
 
 ## Not built: joins, leaves and the replacement of a running node
 
