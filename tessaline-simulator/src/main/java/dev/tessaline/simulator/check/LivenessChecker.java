@@ -17,9 +17,6 @@ public final class LivenessChecker {
     /** What several transfers and comparisons of one small record are charged. */
     private static final int THROTTLED_BYTES_PER_RECORD = 1000;
 
-    /** What a catch-up is charged for the header of one change in the log of a peer, with its extension. */
-    private static final int THROTTLED_BYTES_PER_CHANGE = 200;
-
     private static final Condition TOKEN_MAP =
             new Condition(Check.P5_TOKEN_MAP_AGREEMENT, MembershipConditions::findTokenMapDisagreement);
     private static final List<Condition> SETTLED = List.of(
@@ -86,8 +83,8 @@ public final class LivenessChecker {
     private Duration estimateStreamingDuration() {
         long byteCount = nodes.getActiveNodes().stream()
                 .map(node -> node.getDisk().getImage())
-                .mapToLong(image -> (long) image.getRecords().size() * THROTTLED_BYTES_PER_RECORD
-                        + (long) image.countLoggedChanges() * THROTTLED_BYTES_PER_CHANGE)
+                .mapToLong(image ->
+                        (long) image.getRecords().size() * THROTTLED_BYTES_PER_RECORD + image.estimateChangeLogBytes())
                 .sum();
         return Duration.ofSeconds(
                 byteCount / nodes.getSettings().protocol().repair().streaming().bytesPerSecond());

@@ -1,5 +1,6 @@
 package dev.tessaline.simulator.disk;
 
+import dev.tessaline.core.repair.protocol.ChangeList;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.store.ChangeCursor;
 import dev.tessaline.core.store.ChangeListener;
@@ -104,7 +105,7 @@ final class ChangeLog {
         return new ChangePage(changes, getCursor(), true);
     }
 
-    int countChanges() {
-        return changesByPosition.size();
+    long estimateHeaderBytes() {
+        return ChangeList.estimateBytes(List.copyOf(changesByPosition.values()));
     }
 }

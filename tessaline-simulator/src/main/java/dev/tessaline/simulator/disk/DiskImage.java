@@ -68,8 +68,9 @@ public final class DiskImage {
         return changeLog.getCursor().position();
     }
 
-    public int countLoggedChanges() {
-        return changeLog.countChanges();
+    /** Returns what a catch-up that reads the whole change log is charged. */
+    public long estimateChangeLogBytes() {
+        return changeLog.estimateHeaderBytes();
     }
 
     ChangeLog getChangeLog() {
