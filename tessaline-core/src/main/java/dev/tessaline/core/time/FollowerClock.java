@@ -85,10 +85,7 @@ public final class FollowerClock extends PolledClock {
             public void onComplete(List<MemberPoll.Response<TimeBounds>> responses) {
                 List<Sample> samples = createSamples(responses);
                 TimeEstimate estimate = computeEstimate(samples);
-                // A round without a result extends the last estimate, unless the clock may have jumped since.
-                if (estimate.bounds().isKnown() || isLastRoundRecent(startMicros)) {
-                    publishEstimate(estimate, startMicros, wallOffsetMicros, checkedPeerOffsets);
-                }
+                publishEstimate(estimate, startMicros, wallOffsetMicros, checkedPeerOffsets);
                 scheduleNextRound(samples, estimate.bounds());
                 roundListener.run();
             }

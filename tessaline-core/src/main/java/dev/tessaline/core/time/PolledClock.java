@@ -40,7 +40,7 @@ abstract class PolledClock implements ClusterClock {
     private Cancellable roundTimer = Cancellable.NONE;
     private volatile State state = new State(TimeEstimate.NONE, 0, null);
 
-    /** The monotonic time at which the last finished round started, whatever its result. */
+    /** The monotonic time at which the last round started that has confirmed or extended the estimate. */
     private volatile long lastRoundMicros;
 
     /** Like {@link #lastRoundMicros}, but the end of a round without an exact result, which outlasts the tolerance. */
@@ -114,11 +114,14 @@ abstract class PolledClock implements ClusterClock {
         runRound(peerOffsets.getAndSet(null));
     }
 
-    /** Publishes the result of the round that began at {@code startMicros}. An unknown one keeps the last estimate. */
+    /** Publishes the result of the round that began at {@code startMicros}. An unknown one extends the last estimate,
+     * unless the monotonic clock may have jumped since. */
     final void publishEstimate(
             TimeEstimate estimate, long startMicros, long wallOffsetMicros, @Nullable TimeBounds checkedPeerOffsets) {
         if (estimate.bounds().isKnown()) {
             state = new State(estimate, wallOffsetMicros, checkedPeerOffsets);
+        } else if (!isLastRoundRecent(startMicros)) {
+            return;
         }
         lastRoundMicros = startMicros;
         lastCheckMicros = estimate.bounds().isExact() ? startMicros : getMonotonicMicros();
@@ -131,7 +134,7 @@ abstract class PolledClock implements ClusterClock {
     }
 
     /** Returns false after a long pause of the process, or a large jump of the monotonic clock. */
-    final boolean isLastRoundRecent(long monotonicMicros) {
+    private boolean isLastRoundRecent(long monotonicMicros) {
         return monotonicMicros - lastRoundMicros <= MAX_ROUND_AGE_MICROS;
     }
 

@@ -20,6 +20,7 @@ import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.simulator.client.SimulatedCall;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.environment.NetworkRule;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -266,6 +267,20 @@ class PausedMachineTest {
         assertThat(cluster.getNodes().getRunningMembers())
                 .allSatisfy(member -> assertIsPresentTime(
                         member.getNode().getClusterClock().getTime().getEarliestMillis()));
+    }
+
+    @Test
+    void aRoundThatFailsDoesNotConfirmAJumpOfTheClockSource() {
+        SimulatedNode node = cluster.getNode("a1");
+        NetworkRule cut = cluster.partition("a1");
+        node.getHost().advanceClockSource(Duration.ofMinutes(4));
+
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(node.getNode().getClusterClock().getTime().isKnown()).isFalse();
+        cut.remove();
+        cluster.runFor(Duration.ofSeconds(10));
+        assertIsPresentTime(node.getNode().getClusterClock().getTime().getLatestMillis());
     }
 
     private void advanceRackClocks(Duration duration) {
