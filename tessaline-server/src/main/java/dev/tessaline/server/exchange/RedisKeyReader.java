@@ -5,6 +5,7 @@ import static dev.tessaline.server.client.RedisConnection.isError;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tessaline.core.replication.Expiry;
+import dev.tessaline.core.replication.ReservationKeys;
 import dev.tessaline.core.store.HashFields;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
@@ -93,6 +94,8 @@ final class RedisKeyReader {
             } else if (key.length > Key.MAX_BYTES) {
                 receiver.acceptInvalidKey(
                         key, "a key must have at most %d bytes, got %d".formatted(Key.MAX_BYTES, key.length));
+            } else if (ReservationKeys.isReservationKey(key, 0, key.length)) {
+                receiver.acceptInvalidKey(key, ReservationKeys.RESERVED_KEY_MESSAGE);
             } else {
                 candidates.add(new Candidate(key, typeName.equals("hash")));
             }
