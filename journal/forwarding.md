@@ -75,6 +75,10 @@ that paused or died. The key's later reads timed out behind it as well.
   home had stalled. So the lease now runs out only if another command waits, or the home is DOWN.
 - A read of the batch fails only if its own connection sent a write after it.
 
+One seed in 900 then failed without any fault. During nine joins, a key stalled until a forwarded batch timed out at its
+home. Two nodes can each take the other for the home, and each batch then waits behind the other's. Now a loop that has
+forwarded a key refuses batches on it, and one with a foreign batch in its queue does not forward.
+
 A forwarded conditional write still depends on its home. The coordinator could fence the home with a higher ballot, but
 the history does not say which batches a ballot contained, and on a busy key there always is one. So the simulator now
 counts such a failure against the home, which it finds from the repeated messages. That is a narrower promise than

@@ -51,7 +51,8 @@ public final class Coordinator implements KeyValueService {
         var timeAdmission = new TimeAdmission(clusterClock, environment, context.settings());
 
         var codec = new ForwardCodec(updateCodec);
-        forwardServer = new ForwardServer(context, environment, dispatcher, this, codec);
+        var forwarder = new Forwarder(context, environment, transport, dispatcher, rounds, codec);
+        forwardServer = new ForwardServer(context, environment, dispatcher, this, codec, forwarder);
         operations = new Operation.Context(
                 rounds,
                 timeAdmission,
@@ -64,7 +65,7 @@ public final class Coordinator implements KeyValueService {
                 new QueryResult(),
                 new Contention.Statistics(environment, context.settings()),
                 new ReservationReader(this),
-                new Forwarder(context, environment, transport, dispatcher, rounds, codec));
+                forwarder);
         queue = new KeyQueue(operations, environment.random().nextLong(), timeoutNanos);
     }
 

@@ -58,11 +58,13 @@ final class ForwardServer {
             Environment environment,
             MessageDispatcher dispatcher,
             KeyValueService service,
-            ForwardCodec codec) {
+            ForwardCodec codec,
+            Forwarder forwarder) {
         this.context = context;
         this.environment = environment;
         this.dispatcher = dispatcher;
-        requestContext = new ForwardedRequests.Context(service, environment.loop(), context.clusterClock(), codec);
+        requestContext = new ForwardedRequests.Context(
+                service, environment.loop(), context.clusterClock(), codec, forwarder::isForwarding);
     }
 
     /** {@code allServers} are those of all data loops, in the same order for each. */

@@ -4,6 +4,7 @@ import dev.tessaline.core.replication.protocol.ForwardTicket;
 import dev.tessaline.core.replication.protocol.ForwardedBatch;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.EventLoop;
+import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.ClusterClock;
@@ -13,6 +14,7 @@ import dev.tessaline.core.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The requests of one {@link ForwardedBatch} at its home. Any loop may decode them; the loop of their context runs them. */
@@ -31,9 +33,16 @@ final class ForwardedRequests {
         private final EventLoop loop;
         private final ClusterClock clock;
         private final ForwardCodec codec;
+        private final Predicate<Key> isForwarding;
         private long reservedBytes;
 
-        Context(KeyValueService service, EventLoop loop, ClusterClock clock, ForwardCodec codec) {
+        Context(
+                KeyValueService service,
+                EventLoop loop,
+                ClusterClock clock,
+                ForwardCodec codec,
+                Predicate<Key> isForwarding) {
+            this.isForwarding = isForwarding;
             this.codec = codec;
             this.service = service;
             this.loop = loop;
@@ -44,6 +53,7 @@ final class ForwardedRequests {
     private final Context context;
     private final List<Request> requests = new ArrayList<>();
     private ForwardTicket leaseEnd;
+    private final Key key;
     private final int sizeBytes;
     private Consumer<byte[]> onFinished = _ -> {};
     private int unfinishedCount;
@@ -53,6 +63,7 @@ final class ForwardedRequests {
     ForwardedRequests(Context context, ForwardedBatch batch) {
         this.context = context;
         leaseEnd = batch.deadline().addNanos(-batch.leaseMarginNanos());
+        key = batch.key();
         var reader = new WireReader(batch.encodedRequests());
         do {
             if (requests.size() == Forwarder.MAX_REQUEST_COUNT) {
@@ -73,7 +84,7 @@ final class ForwardedRequests {
     void submitAll(Consumer<byte[]> receiver) {
         onFinished = receiver;
         unfinishedCount = requests.size();
-        if (tryReserve(sizeBytes)) {
+        if (!context.isForwarding.test(key) && tryReserve(sizeBytes)) {
             requests.forEach(context.service::submit);
         } else {
             requests.forEach(request -> request.onFailure(new RequestException(RequestException.Kind.OVERLOADED)));
@@ -111,8 +122,8 @@ final class ForwardedRequests {
         private @Nullable RequestException failure;
 
         @Override
-        boolean isForwardable() {
-            return false;
+        boolean isForwarded() {
+            return true;
         }
 
         @Override

@@ -10,11 +10,14 @@ import dev.tessaline.core.replication.round.RoundTable;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.Metrics;
+import dev.tessaline.core.store.Key;
 import dev.tessaline.core.wire.WireWriter;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +53,7 @@ final class Forwarder {
     private final long timeoutNanos;
     private final long senderId;
     private final SequencedMap<Long, Call> calls = new LinkedHashMap<>();
+    private final Set<Key> forwardedKeys = new HashSet<>();
     private LongPredicate isHomeLoop = _ -> false;
     private long nextBatchId;
 
@@ -73,6 +77,14 @@ final class Forwarder {
                 ForwardedBatch.Results.TYPE, ForwardedBatch.Results::decode, (_, results) -> handleResults(results));
     }
 
+    /**
+     * Returns whether this loop awaits a batch on {@code key}. No batch of another coordinator may wait behind that, since
+     * two nodes can each take the other for the home.
+     */
+    boolean isForwarding(Key key) {
+        return forwardedKeys.contains(key);
+    }
+
     /** Sets the tokens whose batches this loop runs if this node is their home. */
     void setHomeTokens(LongPredicate predicate) {
         isHomeLoop = predicate;
@@ -89,7 +101,7 @@ final class Forwarder {
             }
         }
         HomeSelector.Home home = selectOtherHome(operation);
-        if (home == null) {
+        if (home == null || operation.batch.hasForwardedSuccessor()) {
             return false;
         }
         KeyRequest first = operation.batch.getFirst();
@@ -178,6 +190,7 @@ final class Forwarder {
 
         void start() {
             calls.put(message.batchId(), this);
+            forwardedKeys.add(message.key());
             forwardedRequests.add(operation.batch.countRequests());
             if (readOnly) {
                 home.send(message);
@@ -288,6 +301,7 @@ final class Forwarder {
         private void finish() {
             timer.cancel();
             calls.remove(message.batchId());
+            forwardedKeys.remove(message.key());
         }
     }
 }

@@ -174,6 +174,15 @@ final class KeyQueue {
             return Objects.requireNonNull(first);
         }
 
+        boolean hasForwardedSuccessor() {
+            for (KeyRequest request = firstSuccessor; request != null; request = request.next) {
+                if (request.isForwarded()) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
         boolean hasSuccessors() {
             return firstSuccessor != null;
         }

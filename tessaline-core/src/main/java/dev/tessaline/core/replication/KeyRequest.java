@@ -170,7 +170,12 @@ public abstract class KeyRequest {
      * decides its retries by the state that it has met.
      */
     boolean isForwardable() {
-        return kind != Kind.SET && !isReport() && getRequestId() == null;
+        return kind != Kind.SET && !isReport() && getRequestId() == null && !isForwarded();
+    }
+
+    /** Returns whether another coordinator has sent this request, and awaits it. */
+    boolean isForwarded() {
+        return false;
     }
 
     /** See {@link ClientCall#canPostponeDeadline}. */

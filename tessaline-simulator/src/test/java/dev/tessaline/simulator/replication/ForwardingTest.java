@@ -261,6 +261,43 @@ class ForwardingTest extends ProposalFixture {
         assertThat(result.join()).isEqualTo(2);
     }
 
+    /** While their views of a move differ, two nodes can each take the other for the home. */
+    @Test
+    void aBatchDoesNotWaitBehindOneThatItsHomeHasForwarded() {
+        TestNode next = cluster.nodes.get((cluster.nodes.indexOf(home) + 1) % 3);
+        network.drop(packet -> packet.type() == ForwardTicket.Probe.TYPE
+                && packet.source().equals(proposer.host)
+                && packet.destination().equals(home.host));
+        contendKey();
+        network.hold(packet -> isBatch(packet) && packet.source().equals(next.host));
+        var _ = startIncrement(next);
+        runFor(3);
+
+        CompletableFuture<Long> result = startIncrement(proposer);
+
+        assertThat(cluster.awaitCompletion(result)).isLessThan(Duration.ofMillis(50));
+        assertThat(result.join()).isEqualTo(2);
+        assertThat(batches).anyMatch(batch -> batch.destination().equals(next.host));
+    }
+
+    @Test
+    void aBatchIsNotForwardedWhileAForwardedOneWaitsBehindIt() {
+        TestNode next = cluster.nodes.get((cluster.nodes.indexOf(home) + 1) % 3);
+        network.drop(packet -> packet.type() == ForwardTicket.Probe.TYPE
+                && packet.source().equals(proposer.host)
+                && packet.destination().equals(home.host));
+        contendKey();
+        NetworkRule queries = network.hold(packet -> packet.source().equals(next.host) && packet.type() == QUERY_TYPE);
+        CompletableFuture<Long> firstResult = startIncrement(next);
+        CompletableFuture<Long> secondResult = startIncrement(proposer);
+        runFor(15);
+        queries.release();
+
+        assertThat(cluster.awaitResult(firstResult)).isEqualTo(2);
+        assertThat(cluster.awaitResult(secondResult)).isEqualTo(3);
+        assertThat(batches).hasSize(1).allMatch(batch -> batch.destination().equals(next.host));
+    }
+
     @Test
     void aSetIsNotForwarded() {
         contendKey();
