@@ -45,8 +45,12 @@ No rule of the quorums, of recording or of restarts has changed. The takeover ha
   successor, so it took new tokens, and half of the rack moved again. Real processes showed that in two of five runs, and the simulator, whose gossip is faster, never. The rule is gone:
   an empty rack needs an operator, as before. Every change of the token map by healing now has consent, or only releases tokens.
   The release had the same flaw for a spare on an old disk, and now waits for 10 s of contact.
+- A spare with too small a disk fenced the old node and then never finished. It now compares its free space with the witnesses' estimate first.
 - Wrong guess: that the witnesses' timers suffice. In a rack of one node and one spare, they see an outage of the rack as one death, and the spare would replace the node
   if it booted first. The spare needs the whole delay too.
+
+About 5,500 `HEALING` seeds ran in all, the last 2,400 of them with about 2,000 exclusions, and 500 `HEALING_POLICY` seeds on the same code. None lost a write or gave a wrong answer.
+One `HEALING` seed costs about 2.5 s of CPU.
 
 ## What still needs a person
 

@@ -1,5 +1,7 @@
 package dev.tessaline.core.healing;
 
+import dev.tessaline.core.health.LocalHealth;
+import dev.tessaline.core.health.Measure;
 import dev.tessaline.core.messaging.MemberPoll;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
@@ -24,11 +26,13 @@ final class ConsentClient {
 
     private final HealingContext context;
     private final HealingPolicy policy;
+    private final LocalHealth health;
     private final MemberPoll<ConsentServer.Request, ConsentServer.Reply> poll;
 
-    ConsentClient(HealingContext context, HealingPolicy policy) {
+    ConsentClient(HealingContext context, HealingPolicy policy, LocalHealth health) {
         this.context = context;
         this.policy = policy;
+        this.health = health;
         this.poll = new MemberPoll<>(context.environment(), context.rpc(), ConsentServer.REQUEST_CONSENT, POLL_TIMEOUT);
     }
 
@@ -57,7 +61,9 @@ final class ConsentClient {
                                     replies)
                                     .stream())
                     .findFirst()
-                    .or(() -> findFullReceiver(subject.rack(), members, replies));
+                    .or(() -> spread
+                            ? findFullReceiver(subject.rack(), members, replies)
+                            : findLocalShortage(ranges, replies));
             if (context.getTimeNanos() - startNanos > 2 * POLL_TIMEOUT.toNanos()) {
                 onRefusal.accept("the replies are outdated");
             } else {
@@ -80,6 +86,20 @@ final class ConsentClient {
         return ids.stream()
                 .flatMap(id -> Stream.ofNullable(context.membership().getMember(id)))
                 .toList();
+    }
+
+    /** A spare that cannot finish its rebuild would only fence the subject. All {@code replies} are of witnesses. */
+    private Optional<String> findLocalShortage(RangeSet ranges, Map<NodeId, ConsentServer.Reply> replies) {
+        Long freeBytes = health.createReport().findMeasure(Measure.DISK_FREE_BYTES);
+        long requiredBytes = Math.round(ranges.getRingFraction()
+                * replies.values().stream()
+                        .filter(reply -> !reply.ranges().isEmpty())
+                        .mapToLong(ConsentServer.Reply::ringBytes)
+                        .min()
+                        .orElse(0));
+        return freeBytes == null || freeBytes >= requiredBytes
+                ? Optional.empty()
+                : Optional.of("the spare has %,d bytes free, and needs about %,d".formatted(freeBytes, requiredBytes));
     }
 
     private static Optional<String> findFullReceiver(

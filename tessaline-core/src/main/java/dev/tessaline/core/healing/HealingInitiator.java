@@ -1,5 +1,6 @@
 package dev.tessaline.core.healing;
 
+import dev.tessaline.core.health.LocalHealth;
 import dev.tessaline.core.health.Problem;
 import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.liveness.MembershipService;
@@ -69,11 +70,11 @@ final class HealingInitiator {
         }
     }
 
-    HealingInitiator(HealingContext context, HealingPolicy policy) {
+    HealingInitiator(HealingContext context, HealingPolicy policy, LocalHealth health) {
         this.context = context;
         this.membership = context.membership();
         this.policy = policy;
-        this.consent = new ConsentClient(context, policy);
+        this.consent = new ConsentClient(context, policy, health);
 
         this.startedCount = context.environment()
                 .metrics()

@@ -23,7 +23,7 @@ public final class HealingService {
         this.membership = context.membership();
         this.policy = new HealingPolicy(context);
         this.consentServer = new ConsentServer(context, policy, publishedRanges, health);
-        this.initiator = new HealingInitiator(context, policy);
+        this.initiator = new HealingInitiator(context, policy, health);
         health.addCheck(initiator::findBlockedAttempt);
     }
 

@@ -263,6 +263,21 @@ class HealingRestraintTest {
     }
 
     @Test
+    void spareWithTooLittleSpaceDoesNotAct() {
+        HealingScenario scenario = new HealingScenario(3);
+        SimulatedNode spare = scenario.addSpare(0);
+        Stream.of(spare, scenario.ownerB, scenario.ownerC).forEach(node -> HealingScenario.reportDiskUsage(node, 60));
+
+        scenario.ownerA.retire();
+
+        scenario.assertNothingMoves(LONG_WAIT);
+        assertThat(spare.getNode().getHealth().findProblems())
+                .anyMatch(problem -> problem.cause().contains("40 bytes free, and needs about 60"));
+        HealingScenario.reportDiskUsage(spare, 30);
+        scenario.awaitState(spare, NodeState.NORMAL);
+    }
+
+    @Test
     void spareWaitsForTheEndOfAnUpgrade() {
         SimulatedCluster cluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
         MixedReleases releases = MixedReleases.initializeCluster(cluster, 3, TokenScheme.GROUPED);
