@@ -88,6 +88,9 @@ The swap erases an owner's copy, which may hold a write that only one witness ha
 followed its own log beyond the start of this process; `CopyReplacement` has the invariant.
 
 
+With 1.8 GB of values, of which a fifth had changed, a node voted 13.9 and 11.2 s after its start, for 43 and 28 s of CPU. By comparison it took 25.5 and 28.8 s, for 91 and 106 s. Those are two outages each, not
+alternating, with all nodes on four cores: `bench catch-up --memory 128m --keys 600000 --value-size 3000 --missed-writes 130000 --trials 2 --node-argument=--max-warm-up-ms=0`.
+
 The first run on real processes found a race that no storage test had: RocksDB's file manager outlives a closed database, and was still deleting the erased tables while the swap listed them. The swap failed, the next
 opening completed it, and the catch-up went on by comparison. The swap now ignores a file that is already gone.
 
