@@ -29,6 +29,11 @@ would meet the same damage again.
 `LOST_RANGES` covers the whole interval while its rows are out, and is narrowed afterwards. `DAMAGE` stays until the roles are dropped, so an earlier release
 still quarantines everything.
 
+## Result
+
+In the sequence above, 12 of 12,000 keys were refused, in both of two runs. They were 0.073% of the ring. After `remove` and `recover`, no key differed.
+The first rerun passed without meeting the block at all, because the rebuild took that range from the other replica. The check now reads every key through the damaged node.
+
 ## Wrong guesses
 
 - The first version always rewrote one file. A test that damages every table showed the cost: the old quarantine had also cleared all latent damage, and the
@@ -38,4 +43,5 @@ still quarantines everything.
 
 - A bad block in the log, in a table's footer, or in level 0 of larger tables still costs everything. Level 0 holds at most a few GiB of young files.
 - The lost tokens have one copy left beside a dead replica, so they need `recover`. Their newest writes in the log are erased with them.
+- If the block is found before the rebuild has begun, healing and `--replace` wait altogether, since they need both witnesses for every range. The other keys are served by two copies meanwhile.
 - RocksDB's message for a blob with a wrong checksum names no file, so a large store reads blob files until it finds one. That was not timed at full size.

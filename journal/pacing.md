@@ -56,7 +56,7 @@ A sample now counts as congestion only if it exceeds both the old tolerance and 
 | Nodes behind proxies | They time no rounds. Stores show the disk, but not reads, the CPU or the link. | Also disk reads, the lateness of the data loops, and a ping to two peers per sample |
 | Quiet periods | They cost 6% of the rate, and serve only the relative rule. | Skipped above 32 MB/s while every baseline is within the objective |
 
-Simulated, by `StreamingRateTest`; the p99 is that of one round:
+The gain of the objective by itself was not measured on real processes. Simulated, by `StreamingRateTest`; the p99 is that of one round:
 
 | Model | MB/s | p99, ms |
 |---|---|---|
