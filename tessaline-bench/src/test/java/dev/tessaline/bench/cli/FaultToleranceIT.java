@@ -78,6 +78,7 @@ class FaultToleranceIT {
     }
 
     @Test
+    @Tag("slow")
     void fleetBenchmarkReportsServerCpu() throws Exception {
         Path report = directory.resolve("fleet.json");
         assertThat(runBench("fleet --cores-per-node 0 --keys 3000 --warm-up 0 --duration 1 --concurrency 16 --json "

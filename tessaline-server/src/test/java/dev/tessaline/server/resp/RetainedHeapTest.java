@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Ends commands in every way after deep pipelines have filled the pools, and measures the heap that stays. */
+@Tag("slow")
 class RetainedHeapTest {
     private static final int VALUE_BYTES = 2 << 20;
     private static final String VALUE = "x".repeat(VALUE_BYTES);

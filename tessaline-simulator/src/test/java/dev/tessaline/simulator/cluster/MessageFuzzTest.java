@@ -57,6 +57,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -64,6 +65,7 @@ import org.junit.jupiter.api.Test;
  * original, so a mutated reply finds its call still pending. A mutation that decodes is a lie by a trusted peer, so the
  * cluster may then misbehave, but nothing other than a {@link WireFormatException} may be thrown, at once or later.
  */
+@Tag("slow")
 class MessageFuzzTest {
     private static final int SEED_COUNT = Integer.getInteger("fuzz.seedCount", 16);
     private static final int TYPE_COUNT = 256;

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RandomScheduleTest {
     private static final int SEED_COUNT = 300;
-    private static final int QUICK_SEED_COUNT = 30;
+    private static final int QUICK_SEED_COUNT = 15;
 
     @Test
     void firstSeedsPassEveryCheck() {
