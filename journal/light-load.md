@@ -27,7 +27,8 @@ Valkey took 90-94 µs at a median of 1.6-1.9 ms in the same runs, with six prima
 
 So turns of 0.35 ms save 60 µs by themselves, and the commit interval another 19. A turn costs about 65 µs whatever it does, of which the kernel takes 55%: a timer, a halt,
 two packets and cold caches. A read waits half a turn on average, and one more for its peer's reply. Two thirds of the requests are reads, so the median of all is about the 75th percentile of reads.
-**We chose 0.4 ms and 2 ms,** the longest turn that can keep that under 1 ms.
+**We chose 0.4 ms and 2 ms,** which we expected to keep that just under 1 ms. It did not: [the final runs](twice-valkey.md), on a slower host and with the project's generator,
+had a median of 1.2 ms at 92-110 µs, against 0.48 ms at 192-195 for 0.6.0. So three active loops meet either goal, but not both.
 
 Earlier prototypes on nodes of 2 cores gained 5% each from committing on the data loop, which slowed a single write by 17-36%, and from delaying the third replica's stores. Neither was built.
 
