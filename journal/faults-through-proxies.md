@@ -24,6 +24,28 @@ a pause of either other one, and all six nodes shared one virtual disk with the 
 
 The run with these faults was ended after two of six restarts, since each took 44 s, and before it had printed its counts of failed requests.
 
+A later run on G1, whose CPUs waited 129 s for the host's, failed no request. A rack's death had one second of 36 ms, and its return seven above the limit, up to 39 ms.
+**The slow disk** had 11 seconds of 14 above it, up to 546 ms, where the earlier run's whole phase had a p99 of 9.1 ms. One run cannot separate the host, the collector and a regression. It needs a repetition.
+
+## A refusal that the comparison found (open)
+
+With cluster clients, the node with the slow disk answered 866 requests with `NOTREADY`. The cause is inferred from the code. A node that has given up its share redirects a connection with multi-slot
+commands once that has had a failure, and the flag never expires: the pause just before had set it. Each `MGET` in flight that then includes a redirected slot is refused. The design before the cluster port had the same flag, but
+refused a read only for a redirected write of the same key. The likely fix is to count only failures since the node gave up its share. In a small run in which the pause had failed one request, the slow disk failed none.
+
+## The three modes at a low rate
+
+Six nodes, the generator and two proxies shared three vCPUs at 3,000 requests/s, in one complete run per mode and without a violation. The figures are failed requests.
+
+| Event | Proxy | Plain | Cluster |
+|---|---|---|---|
+| Kill | 0 | 349 | 112 |
+| Silent death | 0 | 886 | 2,197 |
+| Pause of 2 s | 0 | 0 | 1 |
+| Loss of all packets for 7 s | 0 | 708 | 3,525 |
+| Kill of a rack | 0 | 238 | 244 |
+| Returns, two graceful restarts, a slow disk | 0 | 0 | 0 |
+
 ## The audit
 
 `bench audit --scenario proxies` accepts a failed conditional write, and no other failure at a proxy that runs.
