@@ -40,6 +40,9 @@ class RedisImportIT {
     private static final String VALKEY = System.getProperty("user.home") + "/.cache/valkey/bin/valkey-server";
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
+    /** It returns no port twice, so a port can name the directory and the keys of a server. */
+    private static final LoopbackHosts PORT_SOURCE = new LoopbackHosts(0);
+
     @TempDir
     static Path directory;
 
@@ -244,6 +247,6 @@ class RedisImportIT {
     }
 
     private static int findFreePort() throws IOException {
-        return new LoopbackHosts(0).createHost(0).address().port();
+        return PORT_SOURCE.createHost(0).address().port();
     }
 }
