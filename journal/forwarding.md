@@ -49,12 +49,15 @@ about 8 ms, and not those until the failure detector's verdict.
 ## Evidence
 
 Three nodes with two data loops each and the three generators shared three vCPUs of a busy machine. Sixty connections
-incremented one key; one run each.
+incremented one key; one run each. A rate is the sum of three generators, and those at the home finish early.
 
 | | `INCR`/s | Median | p99 | CPU per request | Outbid rounds at one node |
 |---|---|---|---|---|---|
 | Without forwarding | 2,702 | 22 ms | 41 ms | 635 µs | 28,225 of 37,195 prepares |
 | With it | 7,087 | 8 ms | 29 ms | 255 µs | 6 of 12,498 |
+
+[Later runs](../docs/performance.md#conditional-writes) on nodes of four cores reached 10,200-11,400. The build without forwarding took turns with them, but
+did not finish its counter within the time limit of a run.
 
 Eight mutations cover the rules. The first test of the process id passed without that rule, because the simulator gives
 each process another monotonic origin, and so the deadline rejected the batch. Real processes of one boot share the

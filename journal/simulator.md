@@ -81,3 +81,12 @@ reason. That mutation was dropped from the list.
 
 A task is never preempted, so races inside a task between loops are not explored. Links have no bandwidth limit, the
 storage engine is replaced by its interface, and a node keeps its address for life.
+
+## Five seeds that the harness failed
+
+Of 20,000 seeds with conditional writes, none gave a wrong answer, but nine failed. One was a defect of the checker. In five, a read failed with the `UNCERTAIN` write of its batch, which the
+check now allows. The other three, and two that the mutation runs met, were errors of the harness. All five pass on unchanged product code with these corrections:
+
+- **A `leave` that was not durable yet** let the cluster count as settled, and the final reads then went to the node as it exited. The schedule now awaits its commands.
+- **The time allowed for streaming at 5,000 B/s** counted records, but a catch-up also pays for each header in its peers' logs. We first allowed 200 bytes per header. A later seed needed 870 s, because a header
+  with a history takes up to five times that. The limit now uses the sizes that the throttle charges, for the logs of all nodes, which is generous.
