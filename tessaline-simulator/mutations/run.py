@@ -8,7 +8,6 @@ The exit code is 0 only if every mutation is caught.
 import argparse
 import os
 import re
-import shutil
 import subprocess
 import sys
 import tempfile
@@ -19,6 +18,7 @@ SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 PROJECT_DIRECTORY = SCRIPT_DIRECTORY.parent.parent
 SOURCE_DIRECTORY = PROJECT_DIRECTORY / "tessaline-core/src/main/java/dev/tessaline/core"
 SIMULATOR_JAR = PROJECT_DIRECTORY / "tessaline-simulator/target/tessaline-simulator.jar"
+TEST_CLASS_DIRECTORIES = [PROJECT_DIRECTORY / f"tessaline-{name}/target/test-classes" for name in ("core", "simulator")]
 FAILURE_PATTERN = re.compile(r"^seed (\d+) failed (\w+):")
 
 
@@ -66,15 +66,30 @@ def find_first_failure(class_path, first_seed, seed_count, run_kind, required_ch
     return None
 
 
-def run_random_schedules(mutation, mutated_source, seed_count):
-    """Describes the first failure with the mutated classes ahead of the built ones, or returns None."""
+def build_class_path():
+    """Builds the simulator and its tests, and returns their class path."""
+    subprocess.run(["./mvnw", "-B", "-q", "-pl", "tessaline-simulator", "-am", "-DskipTests", "package",
+                    "dependency:build-classpath", "-Dmdep.outputFile=target/test.classpath"],
+                   cwd=PROJECT_DIRECTORY, check=True)
+    dependencies = SIMULATOR_JAR.with_name("test.classpath").read_text()
+    return os.pathsep.join(map(str, [SIMULATOR_JAR, *TEST_CLASS_DIRECTORIES, dependencies]))
+
+
+def run_mutation(mutation, mutated_source, class_path, seed_count):
+    """Describes what fails with the mutated classes ahead of the built ones, or returns None."""
     with tempfile.TemporaryDirectory() as scratch_directory:
         source_path = Path(scratch_directory, Path(mutation["file"]).name)
         source_path.write_text(mutated_source)
         subprocess.run([get_jdk_tool("javac"), "-cp", SIMULATOR_JAR, "-d", scratch_directory, source_path], check=True)
-        class_path = f"{scratch_directory}{os.pathsep}{SIMULATOR_JAR}"
-        failures = [find_first_failure(class_path, 1, seed_count, mutation.get("kind"), check)
-                    for check in mutation.get("checks", [None])]
+        mutated_path = f"{scratch_directory}{os.pathsep}{class_path}"
+        if "test" in mutation:
+            return run_directed_test(mutation["test"], mutated_path)
+        return run_random_schedules(mutation, mutated_path, seed_count)
+
+
+def run_random_schedules(mutation, class_path, seed_count):
+    failures = [find_first_failure(class_path, 1, seed_count, mutation.get("kind"), check)
+                for check in mutation.get("checks", [None])]
     if None in failures:
         return None
     for seed, _ in failures:
@@ -83,20 +98,20 @@ def run_random_schedules(mutation, mutated_source, seed_count):
     return ", ".join(f"`{check}` at seed {seed}" for seed, check in failures)
 
 
-def run_directed_test(mutation, mutated_source):
-    """Returns the name of the mutation's test if it fails in a mutated copy of the project, and None otherwise."""
-    with tempfile.TemporaryDirectory() as scratch_directory:
-        project_copy = Path(scratch_directory, "project")
-        shutil.copytree(PROJECT_DIRECTORY, project_copy, ignore=shutil.ignore_patterns("target", ".git"))
-        (project_copy / SOURCE_DIRECTORY.relative_to(PROJECT_DIRECTORY) / mutation["file"]).write_text(mutated_source)
-        command = ["./mvnw", "-B", "-q", "-pl", "tessaline-simulator", "-am", "test", f"-Dtest={mutation['test']}",
-                   "-Dsurefire.failIfNoSpecifiedTests=false",
-                   "-Derrorprone.options=-Xplugin:ErrorProne -XepDisableAllChecks"]
-        result = subprocess.run(command, cwd=project_copy, capture_output=True, text=True)
-    if "There are test failures" in result.stdout:
-        return f"`{mutation['test']}`"
+def run_directed_test(test, class_path):
+    """test is the simple name of a class, with an optional #method."""
+    class_name, _, method_name = test.partition("#")
+    [qualified_name] = [".".join(path.relative_to(directory).with_suffix("").parts)
+                        for directory in TEST_CLASS_DIRECTORIES for path in directory.rglob(f"{class_name}.class")]
+    command = [get_jdk_tool("java"), "-ea", "-Xmx4g", "-XX:+UseParallelGC", "-cp", class_path,
+               "org.junit.platform.console.ConsoleLauncher", "execute", "--fail-if-no-tests", "--details=summary",
+               "--config=jqwik.database=", f"--select-class={qualified_name}",
+               *([f"--include-methodname=.*#{method_name}"] if method_name else [])]
+    result = subprocess.run(command, capture_output=True, text=True)
+    if re.search(r"\b[1-9]\d* tests failed", result.stdout):
+        return f"`{test}`"
     if result.returncode != 0:
-        sys.exit(result.stdout)
+        sys.exit(result.stdout + result.stderr)
     return None
 
 
@@ -104,16 +119,12 @@ def main():
     mutations = tomllib.loads((SCRIPT_DIRECTORY / "mutations.toml").read_text())
     arguments = parse_arguments(mutations)
     sources = {name: mutate_source(name, mutations[name]) for name in arguments.names or mutations}
-    # The launcher builds the simulator if the sources have changed.
-    subprocess.run([PROJECT_DIRECTORY / "bin/tessaline", "simulate"], stdout=subprocess.DEVNULL, check=True)
+    class_path = build_class_path()
     print("| Mutation | Broken rule | Caught by |\n|---|---|---|")
     survivor_count = 0
     for name, source in sources.items():
         mutation = mutations[name]
-        if "test" in mutation:
-            failure = run_directed_test(mutation, source)
-        else:
-            failure = run_random_schedules(mutation, source, arguments.count)
+        failure = run_mutation(mutation, source, class_path, arguments.count)
         print(f"| `{name}` | {mutation['rule']} | {failure or 'SURVIVED'} |", flush=True)
         survivor_count += failure is None
     return 1 if survivor_count else 0

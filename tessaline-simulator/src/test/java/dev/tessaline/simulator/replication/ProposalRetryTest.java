@@ -157,6 +157,36 @@ class ProposalRetryTest extends ProposalFixture {
         assertThat(cluster.awaitResult(trailingRead)).isEqualTo("ahead");
     }
 
+    /** Only one replica has the swap, and the reader's increment shows that it has not taken effect. */
+    @Test
+    void aReadOfAnOverwrittenBatchNeverReturnsABaseThatNoQuorumHad() {
+        NetworkRule replies = network.hold(packet -> packet.destination().equals(proposer.host));
+        var _ = proposer.get(KEY);
+        runFor(20);
+        holdRecords(rival, second, third);
+        var _ = startUpdate(rival, createSwap("100"));
+        runFor(10);
+        network.drop(packet -> packet.involvesHost(rival.host));
+        dropQueries(proposer, third);
+        NetworkRule prepares = holdPrepares(proposer, third);
+        NetworkRule accepts = holdRecords(proposer, first, second, third);
+        var read = proposer.get(KEY);
+        var _ = startIncrement(proposer);
+        var set = proposer.set(KEY, "overwritten");
+        replies.release();
+        runFor(200);
+        NetworkRule cut = network.drop(packet -> packet.involvesHost(reader.host) && packet.involvesHost(first.host));
+        assertThat(cluster.awaitResult(startIncrement(reader))).isEqualTo(1);
+        cut.remove();
+        cluster.awaitResult(reader.setNewer(KEY, cluster.simulation.getTrueTimeMillis() + 60_000, "ahead"));
+
+        prepares.release();
+        accepts.release();
+
+        cluster.awaitResult(set);
+        assertThat(cluster.awaitResult(read.exceptionally(_ -> "no result"))).isIn("0", "1", "ahead", "no result");
+    }
+
     @Test
     @ExpectedToFail(
             value = "The read follows a write with an unknown outcome, and precedes an overwritten one",
