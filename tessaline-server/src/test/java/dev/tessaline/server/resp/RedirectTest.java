@@ -147,6 +147,81 @@ class RedirectTest {
                 .isEqualTo("*[0, 0]");
     }
 
+    /** The failure stands for an earlier fault, such as a pause. A node with a slow disk still serves all commands. */
+    @Test
+    void onlyAFailureSinceTheNodeGaveUpItsShareRedirectsAClientWithCommandsOnSeveralSlots() throws IOException {
+        String failingRead = "MGET NOQUORUM " + keys.get(0);
+        String pipeline = "GET %s\r\nEXISTS %s %s".formatted(keys.get(0), keys.get(0), keys.get(1));
+        assertThat(client.runInline(failingRead)).startsWith("-NOQUORUM ");
+
+        setShare(0);
+
+        assertThat(client.runInline(pipeline)).isEqualTo("$-1");
+        assertThat(client.readReply()).isEqualTo(":0");
+        assertThat(client.runInline(failingRead)).startsWith("-NOQUORUM ");
+        assertThat(client.runInline("GET " + keys.get(0))).startsWith("-MOVED ");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"jedis", "node-redis"})
+    void servesAPipelineOfALibraryThatThrowsOnARedirect(String library) throws IOException {
+        assertThat(client.runInline("CLIENT SETINFO LIB-NAME " + library)).isEqualTo("+OK");
+        String key = shedLoad();
+
+        for (int seconds = 0; seconds < 15; seconds++) {
+            assertThat(client.runInline("EXISTS {%s}1\r\nEXISTS {%s}2".formatted(key, key)) + client.readReply())
+                    .isEqualTo(":0:0");
+            node.advanceClock(Duration.ofSeconds(1));
+        }
+    }
+
+    /** A client that writes only large values has to learn the new map too. */
+    @Test
+    void redirectsASingleLargeCommandOfNodeRedis() throws IOException {
+        assertThat(client.runInline("CLIENT SETINFO LIB-NAME node-redis")).isEqualTo("+OK");
+        String command = TestServer.encodeCommand("SET", shedLoad(), "x".repeat(20_000));
+        client.send(command);
+        assertThat(client.readReply()).isEqualTo("+OK");
+        node.advanceClock(Duration.ofSeconds(1));
+
+        client.send(command);
+
+        assertThat(client.readReply()).startsWith("-MOVED ");
+    }
+
+    @Test
+    void servesAReadWhileALaterCommandIsArriving() throws IOException {
+        String read = "EXISTS " + shedLoad();
+
+        assertThat(client.runInline(read + "\r\n*3")).isEqualTo(":0");
+        assertThat(node.connectToClusterPort().runInline(read)).startsWith("-MOVED ");
+    }
+
+    @Test
+    void servesAConnectionOnlyWhileItReliesOnPipelineOrder() throws IOException {
+        String key = shedLoad();
+
+        assertThat(client.runInline("GET %s\r\nSET %s 1".formatted(key, key)) + client.readReply())
+                .isEqualTo("$-1+OK");
+        assertThat(client.runInline("GET " + key)).isEqualTo("1");
+        node.advanceClock(Duration.ofSeconds(11));
+
+        assertThat(client.runInline("GET " + key)).startsWith("-MOVED ");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"GET %s", "MGET %s", "EXISTS %s", "SET %s 2", "DEL %s"})
+    void laterCommandsOfEveryKeyOfARedirectedReadFollowIt(String template) throws IOException {
+        String key = shedLoad();
+        String secondKey = "{" + key + "}:second";
+        String redirect = client.runInline("MGET %s %s".formatted(key, secondKey));
+
+        assertThat(redirect).startsWith("-MOVED ");
+        assertThat(client.runInline(template.formatted(key) + "\r\n" + template.formatted(secondKey)))
+                .isEqualTo(redirect);
+        assertThat(client.readReply()).isEqualTo(redirect);
+    }
+
     /** A plain connection stands for the target. */
     @Test
     void writeOfASlotThatHasReturnedRunsAfterTheRedirectedOne() throws Exception {
@@ -199,7 +274,7 @@ class RedirectTest {
 
     /** node-redis sends nothing after a command of 16 KiB until its socket has drained. It usually subscribes instead. */
     @Test
-    @ExpectedToFail("the first command looks like a plain call")
+    @ExpectedToFail(value = "the first command looks like a plain call", withExceptions = AssertionError.class)
     void neverRedirectsAnExplicitPipelineOfNodeRedisThatArrivesInParts() throws Exception {
         client.runInline("CLIENT SETINFO LIB-NAME node-redis");
         node.server.redirectClusterClients(false);
@@ -280,6 +355,14 @@ class RedirectTest {
         node.runOnControlLoop(() -> cluster.setSlotReport(0, new SlotReport(share, List.of())));
         fetchSlotsByEndpoint(node);
         node.advanceClock(Duration.ofSeconds(5));
+    }
+
+    /** Halves the share of the node, stops its clock, and returns a key that it has given up. */
+    private String shedLoad() throws IOException {
+        setShare(SlotReport.FULL_SHARE / 2);
+        node.stopClock();
+        List<String> keptKeys = findLocalKeys(node);
+        return keys.stream().filter(key -> !keptKeys.contains(key)).findFirst().orElseThrow();
     }
 
     private static Future<?> startDrain(TestServer node, boolean awaitIdleClients) {

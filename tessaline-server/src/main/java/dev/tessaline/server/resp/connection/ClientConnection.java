@@ -160,7 +160,7 @@ public final class ClientConnection {
             return;
         }
         if (admission.hadFailure()) {
-            current.recordFailure();
+            current.recordFailure(admission.getLastFailureNanos());
         }
         switch (current.checkCommand(
                 request, firstKeyToken, effect, requests.size() - 1, reader.hasInput(), nowNanos)) {

@@ -51,6 +51,7 @@ public final class CommandAdmission {
     private int runningCount;
     private boolean closed;
     private boolean hadFailure;
+    private long lastFailureNanos;
     private boolean waiting;
     private boolean pollScheduled;
     private long waitStartNanos;
@@ -105,6 +106,10 @@ public final class CommandAdmission {
     /** Returns whether any operation of the connection has failed. */
     boolean hadFailure() {
         return hadFailure;
+    }
+
+    long getLastFailureNanos() {
+        return lastFailureNanos;
     }
 
     int getRunningCount() {
@@ -250,10 +255,13 @@ public final class CommandAdmission {
             long endNanos = loop.scheduler().getRecentNanos();
             share.recordLatency(write, costBytes, startNanos, endNanos - startNanos > 0 ? endNanos : startNanos);
             socket.getProbe().recordSuccess();
-        } else if (failure.getKind().isTimeout()) {
-            lastTimeoutNanos = loop.scheduler().getRecentNanos();
+        } else {
+            hadFailure = true;
+            lastFailureNanos = loop.scheduler().getRecentNanos();
+            if (failure.getKind().isTimeout()) {
+                lastTimeoutNanos = lastFailureNanos;
+            }
         }
-        hadFailure |= failure != null;
         runningCount--;
         share.release(costBytes);
         closeAccountIfIdle();

@@ -87,6 +87,7 @@ public final class Redirector {
     private final PipelineObserver pipeline = new PipelineObserver();
     private @Nullable RedirectedSlots redirected;
     private boolean hadFailure;
+    private long lastFailureNanos;
 
     /** The local slots during the present run of misrouted commands. A change of them starts a new run. */
     private @Nullable BitSet runSlots;
@@ -160,9 +161,10 @@ public final class Redirector {
         return hints;
     }
 
-    /** Records that a command of the connection has failed. */
-    public void recordFailure() {
+    /** Records that a command of the connection has failed at {@code failureNanos}. */
+    public void recordFailure(long failureNanos) {
         hadFailure = true;
+        lastFailureNanos = failureNanos;
     }
 
     /** Must follow the writing of each reply that may be a redirect. */
@@ -222,10 +224,10 @@ public final class Redirector {
         LocalState state = view.localState();
         if (pipeline.sendsMultiSlotCommands(nowNanos)) {
             // A redirect would delay or fail those commands. One that does not pipeline may send no more before the
-            // stop.
+            // stop. A failure from before this node gave up its share belongs to another fault.
             return state == LocalState.STOPPING
                     ? !(pipeline.isPipelining() && hints.getDrain().extendForReload())
-                    : state == LocalState.DEGRADED && hadFailure;
+                    : state == LocalState.DEGRADED && hadFailure && lastFailureNanos - view.localChangeNanos() >= 0;
         }
         if (state == LocalState.DEGRADED && view.localSlots().isEmpty()) {
             return true;

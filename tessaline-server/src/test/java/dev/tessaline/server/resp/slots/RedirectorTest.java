@@ -221,6 +221,7 @@ class RedirectorTest {
     @Test
     void connectionWithMultiSlotCommandsIsRedirectedOnlyAfterAFailureAtADegradedNode() {
         List<String> movedKeys = shedLoad();
+        client.redirector.recordFailure(node.nowNanos);
         Supplier<Outcome> workload = () -> {
             assertThat(client.runRead(movedKeys.get(1), movedKeys.get(2))).isEqualTo(SERVED);
             return client.runRead(movedKeys.get(0));
@@ -229,7 +230,7 @@ class RedirectorTest {
         node.setShare(0, 0);
         assertThat(countSecondsUntilRedirect(workload)).isNull();
 
-        client.redirector.recordFailure();
+        client.redirector.recordFailure(node.nowNanos);
 
         assertThat(countSecondsUntilRedirect(workload)).isZero();
     }
