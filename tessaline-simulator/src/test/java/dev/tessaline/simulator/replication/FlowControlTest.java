@@ -91,6 +91,22 @@ class FlowControlTest extends CoordinatorFixture {
         assertThat(keys).allMatch(key -> first.getStoredRecord(key).equals(third.getStoredRecord(key)));
     }
 
+    /** The later stalls reuse the copies of the earlier ones, for values of other sizes. */
+    @Test
+    void aRepeatedlySlowReplicaGetsEachStoreWithItsOwnValue() {
+        List<Key> keys = createKeys(600);
+        for (int index = 0; index < keys.size(); index++) {
+            if (index % 150 == 0) {
+                third.host.pause(Duration.ofMillis(100));
+            }
+            var _ = first.setNewer(keys.get(index), START_MILLIS, (index + ",").repeat(1 + index * 37 % 1500));
+            cluster.simulation.runFor(Duration.ofMillis(1));
+        }
+        cluster.simulation.runFor(Duration.ofMillis(200));
+
+        assertThat(keys).allMatch(key -> first.getStoredRecord(key).equals(third.getStoredRecord(key)));
+    }
+
     @Test
     void storesThatHaveAQuorumAreLeftToRepairAfterALongStall() {
         third.host.pause(Duration.ofSeconds(1));

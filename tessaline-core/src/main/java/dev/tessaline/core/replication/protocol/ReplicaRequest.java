@@ -218,20 +218,25 @@ public final class ReplicaRequest implements Message {
     /** Returns a copy that shares nothing mutable with this request. */
     public ReplicaRequest copy() {
         var copy = new ReplicaRequest(kind, new RecordBuffer());
-        copy.record.copyKey(record);
-        if (kind == RequestKind.STORE) {
-            copy.record.copyRecord(record);
-        }
-        copy.sourceReplicatedRound = sourceReplicatedRound;
-        copy.storeKind = storeKind;
-        copy.deadlineMillis = deadlineMillis;
-        copy.roundId = roundId;
-        copy.maxValueBytes = maxValueBytes;
-        copy.versionKnown = versionKnown;
-        copy.knownTimestampMicros = knownTimestampMicros;
-        copy.knownWriteId = knownWriteId;
-        copy.recordCount = recordCount;
+        copy.copyFrom(this);
         return copy;
+    }
+
+    /** Replaces this request, and the contents of its record, by {@code source}, which must have the same kind. */
+    public void copyFrom(ReplicaRequest source) {
+        record.copyKey(source.record);
+        if (kind == RequestKind.STORE) {
+            record.copyRecord(source.record);
+        }
+        sourceReplicatedRound = source.sourceReplicatedRound;
+        storeKind = source.storeKind;
+        deadlineMillis = source.deadlineMillis;
+        roundId = source.roundId;
+        maxValueBytes = source.maxValueBytes;
+        versionKnown = source.versionKnown;
+        knownTimestampMicros = source.knownTimestampMicros;
+        knownWriteId = source.knownWriteId;
+        recordCount = source.recordCount;
     }
 
     @Override

@@ -12,6 +12,8 @@ import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.runtime.Metrics;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -21,7 +23,6 @@ import java.util.function.UnaryOperator;
  */
 public final class Outbox {
     private static final Duration TIMER_INTERVAL = Duration.ofNanos(RequestQueue.PROBE_INTERVAL_NANOS / 4);
-    private static final long MAX_BACKLOG_BYTES = 16 << 20;
 
     private final EventLoop loop;
     private final Clock clock;
@@ -37,8 +38,12 @@ public final class Outbox {
     private final RequestBatch storeBatch = new RequestBatch(RequestKind.STORE);
     private final ArrayDeque<RequestQueue> unflushedQueues = new ArrayDeque<>();
     private final ArrayDeque<RequestQueue> monitoredQueues = new ArrayDeque<>();
+    private final StoreBacklog backlog = new StoreBacklog();
+
+    /** The copies from the backlog in the batch that is being built. */
+    private final List<ReplicaRequest> batchedCopies = new ArrayList<>();
+
     private long nowNanos;
-    private long backlogBytes;
     private boolean turnOpen;
     private boolean timerScheduled;
 
@@ -112,23 +117,22 @@ public final class Outbox {
             sentRequests.add(batch.getRequestCount());
         }
         batch.clear();
+        while (!batchedCopies.isEmpty()) {
+            backlog.releaseCopy(batchedCopies.removeLast());
+        }
     }
 
-    /** A queue with {@code queueBytes} of backlog may hold as much as is still free, so no replica takes all of it. */
-    boolean tryReserveBacklog(long queueBytes, int sizeBytes) {
-        if (queueBytes >= MAX_BACKLOG_BYTES - backlogBytes) {
-            return false;
-        }
-        backlogBytes += sizeBytes;
-        return true;
+    StoreBacklog getBacklog() {
+        return backlog;
+    }
+
+    /** Returns {@code copy} to the backlog once the present batch has been sent. */
+    void releaseAfterBatch(ReplicaRequest copy) {
+        batchedCopies.add(copy);
     }
 
     void countDroppedStore() {
         droppedStores.increment();
-    }
-
-    void releaseBacklog(int sizeBytes) {
-        backlogBytes -= sizeBytes;
     }
 
     void monitorQueue(RequestQueue queue) {
@@ -151,6 +155,9 @@ public final class Outbox {
             if (queue.handleTimer(timeNanos)) {
                 monitorQueue(queue);
             }
+        }
+        if (monitoredQueues.isEmpty()) {
+            backlog.discardSpareCopies();
         }
     }
 

@@ -109,13 +109,13 @@ public final class RequestQueue {
         }
         int index = getIndex(position);
         ReplicaRequest request = Objects.requireNonNull(entries[index]);
-        // Copies for a dead replica would only burden the collectors of the nodes that carry its load.
-        if (keepCopy && !peer.isDown() && outbox.tryReserveBacklog(backlogBytes, request.estimateTransferBytes())) {
-            entries[index] = request.copy();
+        // Copies for a dead replica would only burden the nodes that carry its load.
+        ReplicaRequest copy = keepCopy && !peer.isDown() ? outbox.getBacklog().tryCopy(request, backlogBytes) : null;
+        entries[index] = copy;
+        if (copy != null) {
             dropTimesNanos[index] = (outbox.getTimeNanos() + MAX_BACKLOG_NANOS) | 1;
             backlogBytes += request.estimateTransferBytes();
         } else {
-            entries[index] = null;
             skipCancelledEntries();
             if (keepCopy) {
                 outbox.countDroppedStore();
@@ -158,7 +158,7 @@ public final class RequestQueue {
             while (headPosition < tailPosition
                     && sizeBytes < MAX_BATCH_BYTES
                     && batch.getRequestCount() < RequestBatch.MAX_REQUEST_COUNT) {
-                ReplicaRequest request = removeHead();
+                ReplicaRequest request = removeHead(true);
                 batch.addRequest(request);
                 sizeBytes += kind == RequestKind.QUERY && peer.isLocal() ? 0 : request.estimateTransferBytes();
             }
@@ -174,12 +174,12 @@ public final class RequestQueue {
     boolean handleTimer(long nowNanos) {
         peer.checkLag(nowNanos);
         while (dropTimesNanos[getIndex(headPosition)] != 0 && nowNanos - dropTimesNanos[getIndex(headPosition)] >= 0) {
-            removeHead();
+            removeHead(false);
             outbox.countDroppedStore();
         }
         if (nowNanos - deadlineNanos >= 0) {
             while (headPosition < tailPosition) {
-                removeHead();
+                removeHead(false);
             }
             sentPosition = tailPosition;
             acknowledgedPosition = tailPosition;
@@ -209,14 +209,19 @@ public final class RequestQueue {
         outbox.sendBatch(peer, batch);
     }
 
-    private ReplicaRequest removeHead() {
+    /** The result is valid only with {@code batched}, and until that batch has been sent. */
+    private ReplicaRequest removeHead(boolean batched) {
         int index = getIndex(headPosition);
         ReplicaRequest request = Objects.requireNonNull(entries[index]);
         entries[index] = null;
         if (dropTimesNanos[index] != 0) {
             dropTimesNanos[index] = 0;
             backlogBytes -= request.estimateTransferBytes();
-            outbox.releaseBacklog(request.estimateTransferBytes());
+            if (batched) {
+                outbox.releaseAfterBatch(request);
+            } else {
+                outbox.getBacklog().releaseCopy(request);
+            }
         }
         skipCancelledEntries();
         return request;
