@@ -134,7 +134,8 @@ final class NodeRuntime {
         respServer = new RespServer(
                 options.getTuningOptions()
                         .getRequestOptions()
-                        .createRespSettings(options.getCredentials(), heapBytes, log),
+                        .createRespSettings(options.getCredentials(), heapBytes, log)
+                        .withSpillDirectory(options.getDataDirectory()),
                 loops,
                 clock,
                 node.getClusterClock(),

@@ -254,9 +254,7 @@ public final class RespServer implements AutoCloseable {
             connection
                     .getSocket()
                     .checkStall(
-                            state.getBudget().isOverHalfFull()
-                                    ? MAX_STALLED_CHECKS_UNDER_PRESSURE
-                                    : MAX_STALLED_CHECKS);
+                            connection.holdsScarceResources() ? MAX_STALLED_CHECKS_UNDER_PRESSURE : MAX_STALLED_CHECKS);
         });
         var _ = channel.closeFuture().addListener(_ -> {
             stallCheck.cancel();

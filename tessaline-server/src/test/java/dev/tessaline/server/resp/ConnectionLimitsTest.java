@@ -35,7 +35,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConnectionLimitsTest {
     private static final int MAX_CONNECTION_COUNT = 4;
@@ -458,9 +457,6 @@ class ConnectionLimitsTest {
     /** Each reply nearly fills the buffers, and each reader frees less than one value within the steps. */
     @Test
     @Tag("slow")
-    @ExpectedToFail(
-            value = "slow readers that together exceed the client buffers delay the large commands of other clients",
-            withExceptions = AssertionError.class)
     void twoUnreadRepliesLeaveRoomForALargeValue() throws Exception {
         try (TestServer node = new TestServer(TestServer.createSettings(MAX_CONNECTION_COUNT, 32 << 20))) {
             node.startServing(new TestClusterView(3));

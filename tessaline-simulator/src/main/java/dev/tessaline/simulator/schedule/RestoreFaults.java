@@ -25,7 +25,8 @@ final class RestoreFaults {
 
     private Duration drawPause(SimulatedNode node) {
         if (!context.parameters.profile().allowsFailedRequestAt(node)
-                || !context.random.drawBoolean(PAUSE_PROBABILITY)) {
+                || !context.random.drawBoolean(PAUSE_PROBABILITY)
+                || !node.isRunning()) {
             return Duration.ZERO;
         }
         Duration duration = context.random.drawMillis(500, 20_000);

@@ -7,6 +7,7 @@ import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.ProtocolException;
 import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.protocol.ReplyWriter;
+import dev.tessaline.server.resp.protocol.Spiller;
 import dev.tessaline.server.resp.session.ClientSession;
 import dev.tessaline.server.resp.slots.MapSubscription;
 import dev.tessaline.server.resp.slots.Redirector;
@@ -27,13 +28,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The work is done in short steps, for as long as the loop's {@link TurnScheduler} allows. The connection stops reading while
  * a command waits for room, too many are unanswered or too many replies are unread, so a fast client is slowed down instead of
- * refused. A client that sends its whole pipeline before it reads then blocks for good; see {@link #tryRefuseRemainingInput}.
+ * refused. If it sends its whole pipeline before it reads, the {@link SlowClientMonitor} moves the replies to a file. Beyond the limit of
+ * that, it would block for good; see {@link #tryRefuseRemainingInput}.
  */
 public final class ClientConnection {
     /** One connection can then carry 100,000 commands per second that take 160 ms each. */
     static final int MAX_UNANSWERED_COMMANDS = 16 << 10;
 
-    /** Some clients send a whole pipeline before they read. This is how far their replies may lag. */
     private static final long MAX_BUFFERED_BYTES = 64 << 20;
 
     private static final long MAX_UNAUTHENTICATED_BYTES = 16 << 10;
@@ -58,6 +59,7 @@ public final class ClientConnection {
     private final RequestReader reader;
     private final ReplyWriter writer;
     private final CommandAdmission admission;
+    private final SlowClientMonitor monitor;
     private @Nullable Redirector redirector;
     private @Nullable MapSubscription subscription;
     private ArrayDeque<UnansweredCommand> requests = new ArrayDeque<>();
@@ -92,8 +94,10 @@ public final class ClientConnection {
         this.session = server.createSession(channel);
         this.task = loop.scheduler().registerTask(this::runSlice);
         this.account = server.getBudget().openAccount(() -> getLoop().execute(this::scheduleProgress));
-        this.reader = new RequestReader(this, server.getBudget(), account, dispatcher);
-        this.writer = new ReplyWriter(channel, account, loop.encoder(), chunkBytes);
+        var spiller = new Spiller(server.getSpillFile(), loop.eventLoop(), task::runSoon);
+        this.reader = new RequestReader(this, server.getBudget(), account, spiller, dispatcher);
+        this.writer = new ReplyWriter(channel, account, spiller, loop.encoder(), chunkBytes);
+        this.monitor = new SlowClientMonitor(server, this, reader, writer);
         this.socket = new ClientSocket(server, this, channel, task, loop, reader, writer);
         this.admission = new CommandAdmission(server, loop, socket, account, task::runSoon);
         if (channel instanceof DirectSocketChannel direct) {
@@ -127,7 +131,22 @@ public final class ClientConnection {
 
     /** Returns whether the channel has the reply of every command that has been parsed. */
     boolean hasWrittenAllReplies() {
-        return unwrittenRefusalCount == 0 && isOldest(null);
+        return unwrittenRefusalCount == 0 && requests.isEmpty() && !writer.hasBacklog();
+    }
+
+    /** Returns how many requests have been parsed or refused. */
+    long getRequestCount() {
+        return requestCount;
+    }
+
+    /** Returns whether input waits that the connection cannot dispatch now. */
+    boolean isInputBlocked() {
+        return reader.hasInput() && !refusingInput && !canDispatch();
+    }
+
+    /** Returns whether a stalled client keeps so much from others that it should be disconnected early. */
+    public boolean holdsScarceResources() {
+        return server.getBudget().isOverHalfFull() || monitor.isAtSpillLimit();
     }
 
     boolean isRefusingInput() {
@@ -148,9 +167,9 @@ public final class ClientConnection {
         return true;
     }
 
-    /** Returns whether the channel has every reply before that of {@code request}. Null stands for the next request. */
+    /** Returns whether no reply before that of {@code request} holds memory. Null stands for the next request. */
     boolean isOldest(@Nullable UnansweredCommand request) {
-        return Objects.equals(request, requests.peek()) && !writer.hasBacklog();
+        return Objects.equals(request, requests.peek()) && !writer.hasBacklogOnHeap();
     }
 
     /** Refuses the command that is being dispatched if the client should send it to another node. */
@@ -358,6 +377,7 @@ public final class ClientConnection {
             writer.flush();
         }
         loop.latencies().finishSlice(writer.hasBacklog());
+        monitor.finishSlice();
         account.returnSurplus();
         socket.finishSlice(nowNanos);
         // The end of a backlog can unblock dispatch without any event of the channel.
@@ -393,7 +413,7 @@ public final class ClientConnection {
                 prefetchReplies();
             }
             request.writeReply(writer, server.getMetrics());
-        } else if (writer.isBlocked() && !canBufferMore()) {
+        } else if (writer.hasBacklogOnHeap() && !canBufferMore()) {
             return false;
         } else {
             writer.continueReply();
@@ -478,13 +498,14 @@ public final class ClientConnection {
 
     private boolean canDispatch() {
         return !admission.hasPendingCommand()
-                && (isOldest(null)
+                && (hasWrittenAllReplies()
                         || (blockingRequest == null && requests.size() < MAX_UNANSWERED_COMMANDS && canParseMore()));
     }
 
     /** The reservation of an incomplete request may exceed the connection's limit, and only parsing the rest releases it. */
     private boolean canParseMore() {
-        return (reader.hasReservedRequest() && session.isAuthenticated()) || canBufferMore();
+        return (reader.hasReservedRequest() && session.isAuthenticated())
+                || (monitor.allowsNextCommand() && canBufferMore());
     }
 
     private boolean canBufferMore() {

@@ -198,9 +198,7 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter implements 
             return;
         }
         boolean sentOutput = writer.pollProgress();
-        boolean queueAdvanced = connection.getAccount().pollBlockedReaderProgress();
-        boolean stalled =
-                writer.isBlocked() ? !sentOutput && !queueAdvanced : reader.isAwaitingClient() && !receivedInput;
+        boolean stalled = writer.isBlocked() ? !sentOutput : reader.isAwaitingClient() && !receivedInput;
         int graceCheckCount = connection.isRefusingInput() && receivedInput ? MAX_REFUSED_INPUT_CHECKS : 0;
         receivedInput = false;
         stalledCheckCount = stalled ? stalledCheckCount + 1 : 0;

@@ -7,7 +7,10 @@ import dev.tessaline.server.resp.protocol.BufferBudget;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.ProtocolException;
 import dev.tessaline.server.resp.protocol.RequestParser;
+import dev.tessaline.server.resp.protocol.Spiller;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +21,8 @@ final class RequestReader implements PendingCommand {
     private final ClientConnection connection;
     private final InputQueue inputs;
     private final RequestParser parser;
-    private final UploadMonitor uploads;
     private @Nullable Request partialRequest;
+    private long receivedBytes;
     private long arrivalNanos;
     private long earliestSendNanos;
 
@@ -27,16 +30,16 @@ final class RequestReader implements PendingCommand {
             ClientConnection connection,
             BufferBudget budget,
             BufferBudget.Account account,
+            Spiller spiller,
             RequestParser.KeyLayouts keyLayouts) {
         this.connection = connection;
         this.inputs = new InputQueue(budget, connection.getLoop(), connection::scheduleProgress);
-        this.parser = new RequestParser(account, keyLayouts);
-        this.uploads = new UploadMonitor(connection.getLoop(), parser, account);
+        this.parser = new RequestParser(account, spiller, keyLayouts);
     }
 
     /** Takes ownership of {@code bytes}. */
     void addInput(ByteBuf bytes, long nowNanos, long inputSendNanos) {
-        uploads.recordInput(bytes.readableBytes());
+        receivedBytes += bytes.readableBytes();
         inputs.add(bytes, nowNanos, inputSendNanos);
     }
 
@@ -56,7 +59,7 @@ final class RequestReader implements PendingCommand {
     }
 
     boolean hasInput() {
-        return !inputs.isEmpty();
+        return !inputs.isEmpty() || parser.hasSpilledRequest();
     }
 
     /** Returns whether a request is incomplete because the client has not sent the rest. */
@@ -66,7 +69,23 @@ final class RequestReader implements PendingCommand {
 
     /** Returns whether a request is incomplete and has its memory, so that parsing more of it takes none. */
     boolean hasReservedRequest() {
-        return parser.hasReservation();
+        return parser.getReservedBytes() > 0;
+    }
+
+    long getReservedBytes() {
+        return parser.getReservedBytes();
+    }
+
+    /** Returns all the bytes that the client has sent. */
+    long getReceivedBytes() {
+        return receivedBytes;
+    }
+
+    /** Moves a request that waits only for its client to the file, if that has room. */
+    void spillPartialRequest() {
+        if (partialRequest != null && isAwaitingClient() && !parser.isPaused()) {
+            var _ = parser.trySpill(partialRequest.getRawArguments());
+        }
     }
 
     void enableReadAhead() {
@@ -75,7 +94,7 @@ final class RequestReader implements PendingCommand {
 
     /** With {@code probing}, input is read ahead although the parser may not stand still. */
     boolean canReadAhead(boolean probing) {
-        return !parser.isAwaitingMemory() && (probing ? inputs.hasRoomForReadAhead() : inputs.canReadAhead());
+        return !parser.isPaused() && (probing ? inputs.hasRoomForReadAhead() : inputs.canReadAhead());
     }
 
     /**
@@ -91,26 +110,31 @@ final class RequestReader implements PendingCommand {
         } else {
             partialRequest = null;
         }
-        arrivalNanos = inputs.getFirstArrivalNanos();
+        boolean needsInput = !parser.hasSpilledRequest();
+        if (needsInput) {
+            arrivalNanos = inputs.getFirstArrivalNanos();
+        }
         if (!parser.hasPartialRequest()) {
             earliestSendNanos = inputs.getFirstEarliestSendNanos();
-            uploads.cancelChecks();
         }
         try {
-            if (parser.readRequest(inputs.getFirstBytes(), request.getRawArguments(), authenticated)) {
+            ByteBuf input = needsInput ? inputs.getFirstBytes() : Unpooled.EMPTY_BUFFER;
+            if (parser.readRequest(input, request.getRawArguments(), authenticated)) {
                 return request;
             }
         } catch (CommandException | ProtocolException refusal) {
             request.discard(connection.getAdmission().getLoop());
             throw refusal;
         } finally {
-            inputs.removeFirstIfConsumed();
+            if (needsInput) {
+                inputs.removeFirstIfConsumed();
+            }
         }
         partialRequest = request;
         if (!parser.hasPartialRequest()) {
             discardPartialRequest();
         }
-        if (parser.isAwaitingMemory()) {
+        if (parser.isPaused()) {
             connection.getAdmission().addCommand(this);
         }
         return null;
@@ -118,7 +142,7 @@ final class RequestReader implements PendingCommand {
 
     /** Discards up to one buffer of input, and waits for no memory. Returns whether that has dropped a request, which needs a reply. */
     boolean skipRequest() throws ProtocolException {
-        if (parser.isAwaitingMemory()) {
+        if (parser.isPaused()) {
             connection.getAdmission().removeCommand(this);
             var _ = parser.refuseForLackOfMemory();
             discardPartialRequest();
@@ -127,7 +151,7 @@ final class RequestReader implements PendingCommand {
         try {
             Request request = readRequest(true);
             if (request == null) {
-                return parser.isAwaitingMemory() && skipRequest();
+                return parser.isPaused() && skipRequest();
             }
             request.discard(connection.getAdmission().getLoop());
             return true;
@@ -139,14 +163,14 @@ final class RequestReader implements PendingCommand {
     @Override
     public Progress startNextPart(long nowNanos) {
         try {
-            if (parser.isAwaitingMemory() && !parser.tryResume(isOldest())) {
+            if (parser.isPaused()
+                    && !parser.tryResume(Objects.requireNonNull(partialRequest).getRawArguments(), isOldest())) {
                 return Progress.AWAITING_ROOM;
             }
         } catch (CommandException e) {
             refuseRequest(e);
         }
         connection.getAdmission().removeCommand(this);
-        uploads.startChecks();
         return Progress.STARTED;
     }
 

@@ -11,6 +11,7 @@ import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.server.resp.diagnostics.KeyRates;
 import dev.tessaline.server.resp.protocol.BufferBudget;
 import dev.tessaline.server.resp.protocol.CommandException;
+import dev.tessaline.server.resp.protocol.SpillFile;
 import dev.tessaline.server.resp.session.Authenticator;
 import dev.tessaline.server.resp.session.ClientSession;
 import dev.tessaline.server.resp.session.RespSettings;
@@ -43,6 +44,7 @@ public final class ServerState {
     private final ClusterClock clusterClock;
     private final Authenticator authenticator;
     private final BufferBudget budget;
+    private final SpillFile spillFile;
     private final List<DataLoop> dataLoops;
     private final Duration requestTimeout;
     private final boolean proxy;
@@ -63,6 +65,11 @@ public final class ServerState {
         this.clusterClock = clusterClock;
         this.authenticator = new Authenticator(settings);
         this.budget = new BufferBudget(settings.maxBufferedBytes(), settings.maxConnections());
+        this.spillFile = new SpillFile(settings.spillDirectory(), settings.maxBufferedBytes());
+        metrics.registerGauge(
+                "client_spilled_bytes",
+                "Incomplete requests and unread replies of slow clients in the temporary file.",
+                spillFile::getReservedBytes);
         List<NettyEventLoop> eventLoops = loops.getDataLoops();
         this.dataLoops = IntStream.range(0, eventLoops.size())
                 .mapToObj(index ->
@@ -194,6 +201,10 @@ public final class ServerState {
 
     public Authenticator getAuthenticator() {
         return authenticator;
+    }
+
+    SpillFile getSpillFile() {
+        return spillFile;
     }
 
     public BufferBudget getBudget() {

@@ -21,7 +21,7 @@ public final class InputQueue {
     private static final int INPUT_OVERHEAD_BYTES = 128;
 
     private final BufferBudget budget;
-    private final BufferBudget.Account account;
+    private long copiedBytes;
     private Queue<Input> inputs = new ArrayDeque<>(2);
 
     private final EventLoop loop;
@@ -38,7 +38,6 @@ public final class InputQueue {
         this.loop = loop;
         this.onStandstill = onStandstill;
         this.budget = budget;
-        this.account = budget.openAccount();
     }
 
     /** Takes ownership of {@code bytes}. Behind other input they move to the heap, where the budget bounds them. */
@@ -53,7 +52,7 @@ public final class InputQueue {
                 earliestSendNanos,
                 bytes.readableBytes() + INPUT_OVERHEAD_BYTES);
         bytes.release();
-        account.reserve(copy.reservedBytes);
+        copiedBytes += copy.reservedBytes;
         budget.addReadAheadBytes(copy.reservedBytes);
         inputs.add(copy);
     }
@@ -80,7 +79,7 @@ public final class InputQueue {
     }
 
     public boolean hasRoomForReadAhead() {
-        return account.getUsedBytes() < MAX_READ_AHEAD_BYTES && budget.hasRoomForReadAhead();
+        return copiedBytes < MAX_READ_AHEAD_BYTES && budget.hasRoomForReadAhead();
     }
 
     public boolean canReadAhead() {
@@ -142,9 +141,8 @@ public final class InputQueue {
     private void removeFirst() {
         Input input = inputs.remove();
         input.bytes.release();
-        account.release(input.reservedBytes);
-        account.returnSurplus();
         if (input.reservedBytes > 0) {
+            copiedBytes -= input.reservedBytes;
             budget.addReadAheadBytes(-input.reservedBytes);
         }
     }

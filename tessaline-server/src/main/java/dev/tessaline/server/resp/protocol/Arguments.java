@@ -132,15 +132,29 @@ public final class Arguments {
 
     /** Appends an argument of {@code length} bytes, which the caller then fills. */
     void addArgument(int length) {
+        addArgument(length, null);
+    }
+
+    /** Appends an argument, and may retain {@code bytes}. */
+    void addArgument(byte[] bytes) {
+        addArgument(bytes.length, bytes);
+    }
+
+    private void addArgument(int length, byte @Nullable [] bytes) {
         if (count + 1 == offsets.length) {
             offsets = Arrays.copyOf(offsets, 2 * offsets.length);
         }
         int end = offsets[count] + length;
         if (length > RecordBuffer.MAX_REUSED_VALUE_BYTES || end > MAX_PACKED_BYTES) {
-            addSeparateArray(length);
+            addSeparateArray(bytes == null ? new byte[length] : bytes);
             end = offsets[count];
-        } else if (end > packedBytes.length) {
-            packedBytes = Arrays.copyOf(packedBytes, 2 * Integer.highestOneBit(end - 1));
+        } else {
+            if (end > packedBytes.length) {
+                packedBytes = Arrays.copyOf(packedBytes, 2 * Integer.highestOneBit(end - 1));
+            }
+            if (bytes != null) {
+                System.arraycopy(bytes, 0, packedBytes, offsets[count], length);
+            }
         }
         offsets[++count] = end;
     }
@@ -152,19 +166,14 @@ public final class Arguments {
         input.readBytes(separate == null ? packedBytes : separate, end - missingBytes, byteCount);
     }
 
-    void addArgument(byte[] bytes) {
-        addArgument(bytes.length);
-        System.arraycopy(bytes, 0, getArray(count - 1), getOffset(count - 1), bytes.length);
-    }
-
-    private void addSeparateArray(int length) {
+    private void addSeparateArray(byte[] array) {
         if (separateArrays == null) {
             separateArrays = new byte[offsets.length][];
         } else if (count >= separateArrays.length) {
             separateArrays = Arrays.copyOf(separateArrays, offsets.length);
         }
-        separateArrays[count] = new byte[length];
-        separateBytes += HeapPages.getPaddedBytes(length);
+        separateArrays[count] = array;
+        separateBytes += HeapPages.getPaddedBytes(array.length);
     }
 
     private byte @Nullable [] findSeparateArray(int index) {

@@ -1,7 +1,6 @@
 package dev.tessaline.server.resp.protocol;
 
 import java.util.LinkedHashSet;
-import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -11,24 +10,22 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The more a connection holds, the more of the budget it must leave free (Choudhury and Hahne, "Dynamic queue length
  * thresholds for shared-memory packet switches"). So heavy clients converge on equal shares and never exclude a light one.
- * Connections whose oldest command does not fit wait in arrival order, and only much smaller demands overtake them. Once the
- * first waiter lacks only what those hold, they wait too, unless they are small. The waiters'
- * arguments could keep each of them from ever fitting. So once the waiters hold nearly all that is drawn, the first one with large
- * arguments may exceed the budget: it then runs alone, and frees them.
  *
- * <p>What slow readers hold does not count against the other connections, up to the size of the budget. With the padding of its
- * arrays, one command can take twice the budget, and then leaves slow readers no part. So all connections together hold at most about
- * twice the budget.
+ * <p>Connections whose oldest command does not fit wait in arrival order. Small demands meanwhile use a separate bypass pool, so they
+ * neither wait nor delay the queue. Every wait ends without a client's help:
  *
- * <p>Clients that send a whole pipeline before they read are slow readers that free nothing until it has run, so they could deadlock.
- * Slow readers whose next command does not fit therefore queue. The first may grow to half of the budget under the limit of a fast
- * reader, and all other pipelines leave that much of the slow readers' part free. It may grow further while all of them fit that part.
+ * <ul>
+ *   <li>A running operation ends by its deadline.
+ *   <li>An incomplete request or unread replies move to the {@link SpillFile} while {@link #isScarce}.
+ *   <li>Once the waiters' own arguments are nearly all that is held, the first such waiter may exceed the budget. It runs alone.
+ * </ul>
  */
 public final class BufferBudget {
     private static final int MIN_UNIT_BYTES = 4 << 10;
     private static final int MAX_UNIT_BYTES = 32 << 10;
     private static final int MAX_SURPLUS_BYTES = 4 * MAX_UNIT_BYTES;
-    private static final int PIPELINED_HEADROOM_FACTOR = 16;
+    private static final int HEADROOM_FACTOR = 16;
+    private static final int BYPASS_POOL_DIVISOR = 4;
 
     /** The urgency of a reservation. */
     public enum Priority {
@@ -36,23 +33,18 @@ public final class BufferBudget {
         PIPELINED,
         /** The oldest command of a connection. It joins the wait queue if it does not fit. */
         OLDEST,
-        /** An oldest command that holds memory and cannot start again. It bypasses the wait queue. */
+        /** An oldest command that has started. It ignores the wait queue. */
         RUNNING
     }
 
-    /** The least that an account draws from the shared counter at once. Its first unit is free. */
+    /** The least that an account acquires from a pool at once. Its first unit is free. */
     private final int unitBytes;
 
     private final long maxBytes;
-    private final AtomicLong totalDrawnBytes = new AtomicLong();
-    /** The part of {@code totalDrawnBytes} that the accounts in the wait queue hold. */
-    private final AtomicLong waitingDrawnBytes = new AtomicLong();
-
-    /** The part of {@code totalDrawnBytes} that the accounts of slow readers hold. */
-    private final AtomicLong slowReaderBytes = new AtomicLong();
-
-    /** The part of {@code totalDrawnBytes} that is held by accounts that have overtaken a waiter, and neither wait nor read slowly. */
-    private final AtomicLong overtakerBytes = new AtomicLong();
+    private final AtomicLong mainPoolBytes = new AtomicLong();
+    private final AtomicLong bypassPoolBytes = new AtomicLong();
+    /** The part of {@code mainPoolBytes} that the accounts in the wait queue hold. */
+    private final AtomicLong waiterBytes = new AtomicLong();
 
     private final AtomicLong readAheadBytes = new AtomicLong();
     private final AtomicLong queueAdvanceCount = new AtomicLong();
@@ -61,46 +53,39 @@ public final class BufferBudget {
     private volatile @Nullable Account firstWaiter;
     private volatile @Nullable Account firstWaiterWithArguments;
 
-    /** The slow readers that have found no room for a pipelined command, in that order. */
-    private final SequencedSet<Account> blockedReaders = new LinkedHashSet<>();
-
-    private volatile @Nullable Account firstBlockedReader;
-    /** How often the first blocked reader has left its queue by reading. */
-    private final AtomicLong unblockedReaderCount = new AtomicLong();
-
-    /** The more connections there may be, the less each may hold without drawing on {@code maxBytes}. */
+    /** The more connections there may be, the less each may hold outside {@code maxBytes}. */
     public BufferBudget(long maxBytes, int maxConnectionCount) {
         this.unitBytes = Math.clamp(maxBytes / maxConnectionCount, MIN_UNIT_BYTES, MAX_UNIT_BYTES);
         this.maxBytes = maxBytes;
     }
 
     public boolean isOverHalfFull() {
-        return totalDrawnBytes.get() > maxBytes / 2;
+        return mainPoolBytes.get() > maxBytes / 2;
     }
 
     public boolean hasWaiter() {
         return firstWaiter != null;
     }
 
-    public boolean isOverQuarterFull() {
-        return totalDrawnBytes.get() > maxBytes / 4;
+    /** Returns whether slow clients should give up their memory. One pipeline by itself stays below this level. */
+    public boolean isScarce() {
+        return hasWaiter() || mainPoolBytes.get() > maxBytes / 4 * 3;
     }
 
     /**
-     * Returns whether a connection may read input that it cannot parse yet. However full the budget is, all connections
-     * share a sixteenth of it for such input, so that large commands of other clients do not postpone its deadlines. Each may exceed
-     * that by one read.
+     * Returns whether a connection may read input that it cannot parse yet. However full the budget is, all connections may hold a
+     * sixteenth of its size, so that large commands of other clients do not postpone their deadlines. Each may exceed that by one read.
      */
     public boolean hasRoomForReadAhead() {
-        return !isOverQuarterFull() || readAheadBytes.get() < maxBytes / 16;
+        return readAheadBytes.get() < Math.max(maxBytes / 16, maxBytes / 4 - mainPoolBytes.get());
     }
 
-    /** Records a change of the unparsed input of all connections, which their accounts reserve too. */
+    /** Records a change of the unparsed input. It delays no waiter, since it may belong to a later one. */
     public void addReadAheadBytes(long byteCount) {
         readAheadBytes.addAndGet(byteCount);
     }
 
-    /** Returns how often the first waiter has got its memory, or has come closer to it. */
+    /** Returns how often a waiter has got its memory in its turn. */
     public long getQueueAdvanceCount() {
         return queueAdvanceCount.get();
     }
@@ -110,15 +95,10 @@ public final class BufferBudget {
         return new Account(onRoom);
     }
 
-    /** Opens an account that never waits. */
-    public Account openAccount() {
-        return openAccount(() -> {});
-    }
-
     private synchronized void setWaiting(Account account, boolean waiting) {
         if (waiting) {
             waiters.add(account);
-            if (account.drawnBytes > MAX_UNIT_BYTES) {
+            if (account.mainBytes > 0) {
                 waitersWithArguments.add(account);
             }
         } else {
@@ -129,28 +109,9 @@ public final class BufferBudget {
         firstWaiter = waiters.isEmpty() ? null : waiters.getFirst();
     }
 
-    /** Returns the account that has become the first blocked reader by this change, if any. */
-    private synchronized @Nullable Account updateBlockedReaders(Account account, boolean blocked) {
-        if (blocked) {
-            blockedReaders.add(account);
-        } else {
-            blockedReaders.remove(account);
-        }
-        Account previous = firstBlockedReader;
-        Account first = blockedReaders.isEmpty() ? null : blockedReaders.getFirst();
-        firstBlockedReader = first;
-        return Objects.equals(first, previous) ? null : first;
-    }
-
-    private long getExemptBytes() {
-        return Math.min(slowReaderBytes.get(), maxBytes);
-    }
-
     private void notifyFirstWaiter() {
         Account waiter = firstWaiter;
-        if (waiter != null
-                && totalDrawnBytes.get() - getExemptBytes() + Math.min(waiter.missingBytes, maxBytes)
-                        <= maxBytes + maxBytes / 8) {
+        if (waiter != null && mainPoolBytes.get() + Math.min(waiter.missingBytes, maxBytes) <= maxBytes / 8 * 9) {
             waiter.onRoom.run();
         }
         Account deadlocked = findDeadlockedWaiter();
@@ -159,41 +120,38 @@ public final class BufferBudget {
         }
     }
 
-    /**
-     * Returns the waiter that may exceed the budget, if nothing that runs could free enough for it. It does not wait for slow readers
-     * unless the total would exceed twice {@code maxBytes}.
-     */
+    /** Returns the waiter that may exceed the budget, if nothing that runs could free enough for the first one. */
     private @Nullable Account findDeadlockedWaiter() {
         Account waiter = firstWaiterWithArguments;
         if (waiter == null) {
             return null;
         }
-        long totalBytes = totalDrawnBytes.get();
-        long exemptBytes = totalBytes + waiter.missingBytes <= 2 * maxBytes ? getExemptBytes() : 0;
-        return totalBytes - waitingDrawnBytes.get() - exemptBytes <= maxBytes / 8 ? waiter : null;
+        long waitingBytes = waiterBytes.get();
+        return waitingBytes > maxBytes / 16 && mainPoolBytes.get() - waitingBytes <= maxBytes / 16 ? waiter : null;
+    }
+
+    /** Adds {@code byteCount} to {@code pool} if that holds at most {@code maxHeldBytes}. */
+    private static boolean tryAdd(AtomicLong pool, long byteCount, long maxHeldBytes) {
+        for (long heldBytes = pool.get(); heldBytes <= maxHeldBytes; heldBytes = pool.get()) {
+            if (pool.compareAndSet(heldBytes, heldBytes + byteCount)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The share of one connection. Confined to that connection's loop. */
     public final class Account {
         private final Runnable onRoom;
         private long usedBytes;
-        private long drawnBytes;
+        /** What the account has acquired from each pool. With the free unit, that covers {@code usedBytes}. */
+        private long mainBytes;
+
+        private long bypassBytes;
         /** Positive while the account is in the wait queue. */
         private volatile long missingBytes;
 
-        /** While the account is in the wait queue, the most that the others may hold for it to leave. */
-        private volatile long awaitedOtherBytes;
-
-        /** Whether {@code overtakerBytes} includes this account. That ends when it holds nothing. */
-        private boolean overtaker;
-
         private boolean closed;
-        private boolean slowReader;
-        private boolean blockedReader;
-        /** A copy of {@code drawnBytes} for other loops, while the account is a blocked reader. */
-        private volatile long blockedDrawnBytes;
-
-        private long observedUnblockedCount;
 
         private Account(Runnable onRoom) {
             this.onRoom = onRoom;
@@ -214,44 +172,17 @@ public final class BufferBudget {
 
         /** Returns whether the connection may pipeline another small command. */
         public boolean hasRoomForCommand() {
-            if (usedBytes < unitBytes + drawnBytes || tryDraw(unitBytes, Priority.PIPELINED)) {
-                return true;
-            }
-            setBlockedReader(slowReader && !closed);
-            return false;
-        }
-
-        /** Returns whether this account is a blocked reader, and their queue has advanced since the last call. */
-        public boolean pollBlockedReaderProgress() {
-            long previousCount = observedUnblockedCount;
-            observedUnblockedCount = unblockedReaderCount.get();
-            return blockedReader && observedUnblockedCount != previousCount;
-        }
-
-        boolean isSlowReader() {
-            return slowReader;
-        }
-
-        public boolean isOvertaker() {
-            return overtaker;
-        }
-
-        /** Records that the client sends its command so slowly that stopping other overtakers would not admit the first waiter. */
-        public void recordSlowUpload() {
-            setOvertaker(false);
+            return getDeficitBytes() < 0 || tryAcquire(unitBytes, Priority.PIPELINED);
         }
 
         public boolean tryReserve(long byteCount, Priority priority) {
-            long deficitBytes = usedBytes + byteCount - unitBytes - drawnBytes;
-            if (deficitBytes > 0 && !tryDraw(Math.max(deficitBytes, unitBytes), priority)) {
+            long deficitBytes = getDeficitBytes() + byteCount;
+            if (deficitBytes > 0 && !tryAcquire(Math.max(deficitBytes, unitBytes), priority)) {
                 if (priority == Priority.OLDEST && !closed) {
-                    waitingDrawnBytes.addAndGet(isWaiting() ? 0 : drawnBytes);
-                    setOvertaker(false);
-                    awaitedOtherBytes = getMaxOtherBytes(drawnBytes + Math.max(deficitBytes, unitBytes), priority);
+                    waiterBytes.addAndGet(isWaiting() ? 0 : mainBytes);
                     missingBytes = deficitBytes;
                     setWaiting(this, true);
                 }
-                setBlockedReader(slowReader && !closed);
                 return false;
             }
             usedBytes += byteCount;
@@ -265,17 +196,17 @@ public final class BufferBudget {
         /** Counts memory that is already allocated, even beyond the budget. */
         public void reserve(long byteCount) {
             usedBytes += byteCount;
-            long deficitBytes = usedBytes - unitBytes - drawnBytes;
+            long deficitBytes = getDeficitBytes();
             if (deficitBytes > 0 && !closed) {
                 // A surplus would let hasRoomForCommand() succeed without a check.
-                addDrawnBytes(deficitBytes);
+                addMainBytes(deficitBytes);
             }
         }
 
         /** Retains a small surplus for the next reservations, until {@link #returnSurplus}. */
         public void release(long byteCount) {
             usedBytes -= byteCount;
-            if (drawnBytes - usedBytes > MAX_SURPLUS_BYTES) {
+            if (mainBytes + bypassBytes - usedBytes > MAX_SURPLUS_BYTES) {
                 returnSurplus();
             }
         }
@@ -294,34 +225,19 @@ public final class BufferBudget {
             usedBytes -= byteCount;
         }
 
+        /** The main pool comes first, so that a connection that is never idle does not delay the waiters. */
         public void returnSurplus() {
-            long surplusBytes = closed ? drawnBytes : drawnBytes - Math.max(0, usedBytes - unitBytes);
-            if (surplusBytes > 0) {
-                addDrawnBytes(-surplusBytes);
-                notifyFirstWaiter();
+            long surplusBytes = mainBytes + bypassBytes - (closed ? 0 : Math.max(0, usedBytes - unitBytes));
+            if (surplusBytes <= 0) {
+                return;
             }
-        }
-
-        /** Records that the client has transferred a part of a command or reply. If this account holds much, that is progress for the waiters. */
-        public void recordTransfer() {
-            if (firstWaiter != null && drawnBytes >= maxBytes / PIPELINED_HEADROOM_FACTOR) {
-                queueAdvanceCount.incrementAndGet();
+            long mainSurplusBytes = Math.min(surplusBytes, mainBytes);
+            if (surplusBytes > mainSurplusBytes) {
+                bypassBytes -= surplusBytes - mainSurplusBytes;
+                bypassPoolBytes.addAndGet(mainSurplusBytes - surplusBytes);
             }
-        }
-
-        /** Makes the connection repeat its reservation. Only waiters are notified of a release, and a pipelined command is none. */
-        void notifyOwner() {
-            onRoom.run();
-        }
-
-        /** Records whether the client reads its replies so slowly that others should not wait for their memory. */
-        void setSlowReader(boolean newValue) {
-            if (newValue != slowReader) {
-                slowReader = newValue;
-                setOvertaker(false);
-                slowReaderBytes.addAndGet(newValue ? drawnBytes : -drawnBytes);
-                unblockedReaderCount.addAndGet(equals(firstBlockedReader) ? 1 : 0);
-                setBlockedReader(false);
+            if (mainSurplusBytes > 0) {
+                addMainBytes(-mainSurplusBytes);
                 notifyFirstWaiter();
             }
         }
@@ -329,7 +245,7 @@ public final class BufferBudget {
         public void cancelWait() {
             if (isWaiting()) {
                 missingBytes = 0;
-                waitingDrawnBytes.addAndGet(-drawnBytes);
+                waiterBytes.addAndGet(-mainBytes);
                 setWaiting(this, false);
                 notifyFirstWaiter();
             }
@@ -339,104 +255,57 @@ public final class BufferBudget {
             closed = true;
             cancelWait();
             returnSurplus();
-            setBlockedReader(false);
         }
 
-        private void addDrawnBytes(long byteCount) {
-            totalDrawnBytes.addAndGet(byteCount);
-            recordDrawnBytes(byteCount);
+        private long getDeficitBytes() {
+            return usedBytes - unitBytes - mainBytes - bypassBytes;
         }
 
-        /** {@code totalDrawnBytes} already includes {@code byteCount}. */
-        private void recordDrawnBytes(long byteCount) {
-            drawnBytes += byteCount;
-            if (slowReader) {
-                slowReaderBytes.addAndGet(byteCount);
-            }
-            if (blockedReader) {
-                blockedDrawnBytes = drawnBytes;
-            }
+        private void addMainBytes(long byteCount) {
+            mainPoolBytes.addAndGet(byteCount);
+            recordMainBytes(byteCount);
+        }
+
+        /** {@code mainPoolBytes} already includes {@code byteCount}. */
+        private void recordMainBytes(long byteCount) {
+            mainBytes += byteCount;
             if (isWaiting()) {
-                waitingDrawnBytes.addAndGet(byteCount);
-            }
-            if (overtaker) {
-                overtakerBytes.addAndGet(byteCount);
-                overtaker = drawnBytes > 0;
+                waiterBytes.addAndGet(byteCount);
             }
         }
 
-        private void setOvertaker(boolean newValue) {
-            if (newValue != overtaker) {
-                overtaker = newValue;
-                overtakerBytes.addAndGet(newValue ? drawnBytes : -drawnBytes);
+        private boolean tryAcquire(long byteCount, Priority priority) {
+            if (closed) {
+                return false;
             }
-        }
-
-        private void setBlockedReader(boolean newValue) {
-            if (newValue != blockedReader) {
-                blockedReader = newValue;
-                blockedDrawnBytes = drawnBytes;
-                Account newFirst = updateBlockedReaders(this, newValue);
-                if (newFirst != null) {
-                    newFirst.onRoom.run();
-                }
-            }
-        }
-
-        private boolean tryDraw(long byteCount, Priority priority) {
             if (priority == Priority.OLDEST && equals(findDeadlockedWaiter())) {
-                addDrawnBytes(byteCount);
+                addMainBytes(byteCount);
                 queueAdvanceCount.incrementAndGet();
                 return true;
             }
-            long ownBytes = drawnBytes + byteCount;
-            if (closed || (priority != Priority.RUNNING && mustYieldToWaiter(ownBytes))) {
-                return false;
-            }
-            long maxOtherBytes = getMaxOtherBytes(ownBytes, priority);
-            for (long total = totalDrawnBytes.get();
-                    total - drawnBytes <= maxOtherBytes;
-                    total = totalDrawnBytes.get()) {
-                if (totalDrawnBytes.compareAndSet(total, total + byteCount)) {
-                    recordDrawnBytes(byteCount);
-                    if (priority != Priority.RUNNING && !slowReader && hasWaiter() && !equals(firstWaiter)) {
-                        setOvertaker(true);
-                    }
-                    return true;
-                }
-            }
-            return false;
-        }
-
-        /** Returns the most that the other accounts may hold for this one to grow to {@code ownBytes}. */
-        private long getMaxOtherBytes(long ownBytes, Priority priority) {
-            long maxOtherBytes = priority == Priority.PIPELINED
-                    ? maxBytes - ownBytes - Math.min(PIPELINED_HEADROOM_FACTOR * ownBytes, 3 * maxBytes / 8)
-                    : Math.max(maxBytes / 8, maxBytes - ownBytes - Math.min(ownBytes, maxBytes / 8));
-            return maxOtherBytes + Math.clamp(2 * maxBytes - ownBytes, 0, getUsableExemptBytes(ownBytes, priority));
-        }
-
-        /** Returns the part of the slow readers' memory that does not count against this account. */
-        private long getUsableExemptBytes(long ownBytes, Priority priority) {
-            Account first = priority == Priority.PIPELINED ? firstBlockedReader : null;
-            if (slowReader) {
-                long newSlowReaderBytes = slowReaderBytes.get() - drawnBytes + ownBytes;
-                boolean mayGrow = equals(first) && (ownBytes <= maxBytes / 2 || newSlowReaderBytes <= maxBytes);
-                return mayGrow ? Math.min(newSlowReaderBytes, maxBytes) : 0;
-            }
-            return first == null
-                    ? getExemptBytes()
-                    : Math.min(getExemptBytes(), maxBytes / 2 + first.blockedDrawnBytes);
-        }
-
-        private boolean mustYieldToWaiter(long ownBytes) {
+            long ownBytes = mainBytes + bypassBytes + byteCount;
             Account waiter = firstWaiter;
-            if (waiter == null || equals(waiter)) {
-                return false;
+            if (priority != Priority.RUNNING && waiter != null && !equals(waiter)) {
+                return tryBypassQueue(byteCount, ownBytes);
             }
-            long earlierBytes = totalDrawnBytes.get() - overtakerBytes.get() - waitingDrawnBytes.get();
-            return ownBytes > waiter.missingBytes / 2
-                    || (ownBytes > MAX_UNIT_BYTES && earlierBytes <= waiter.awaitedOtherBytes);
+            long maxOtherBytes = priority == Priority.PIPELINED
+                    ? maxBytes - ownBytes - Math.min(HEADROOM_FACTOR * ownBytes, 3 * maxBytes / 8)
+                    : Math.max(maxBytes / 8, maxBytes - ownBytes - Math.min(ownBytes, maxBytes / 8));
+            boolean acquired = tryAdd(mainPoolBytes, byteCount, maxOtherBytes + mainBytes);
+            if (acquired) {
+                recordMainBytes(byteCount);
+            }
+            return acquired;
+        }
+
+        /** The pool shrinks by what a padded or deadlocked command holds beyond the budget. */
+        private boolean tryBypassQueue(long byteCount, long ownBytes) {
+            long poolBytes = maxBytes / BYPASS_POOL_DIVISOR - Math.max(0, mainPoolBytes.get() - maxBytes);
+            boolean acquired = tryAdd(bypassPoolBytes, byteCount, poolBytes - HEADROOM_FACTOR * ownBytes);
+            if (acquired) {
+                bypassBytes += byteCount;
+            }
+            return acquired;
         }
     }
 }

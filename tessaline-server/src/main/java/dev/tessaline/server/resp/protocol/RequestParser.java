@@ -6,6 +6,8 @@ import dev.tessaline.server.resp.protocol.BufferBudget.Priority;
 import dev.tessaline.server.system.HeapPages;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes the requests of one connection from input that is split at arbitrary points. Confined to that connection's
@@ -13,6 +15,9 @@ import java.util.Arrays;
  *
  * <p>A request is a flat array of bulk strings or an inline line, so nested input is a protocol error. A request that is
  * well-formed but too large is refused as soon as a length shows it, and the rest of it is discarded unbuffered.
+ *
+ * <p>A large request reserves its estimated size before it takes memory. If it outgrows that without room, or is told to {@link
+ * #trySpill}, it is collected in the {@link SpillFile} instead. Once it is complete, it waits for exactly its size.
  */
 public final class RequestParser {
     static final int MAX_ARGUMENT_COUNT = 1 << 20;
@@ -50,6 +55,7 @@ public final class RequestParser {
     }
 
     private final BufferBudget.Account account;
+    private final Spiller spiller;
     private final KeyLayouts keyLayouts;
     private byte[] line = new byte[SHORT_LINE_BYTES];
     private int lineLength;
@@ -61,25 +67,27 @@ public final class RequestParser {
     /** The length of an argument that is announced but not allocated. */
     private int awaitedLength = NO_ARGUMENT;
 
-    /** See {@link KeyLayouts}. It is valid while the parser awaits memory. */
-    private int argumentsPerKey;
-
     private int announcedCount;
     private long sizeBytes;
     /** The heap that the arguments take beyond {@code sizeBytes}. It is reserved, but does not count towards the limit of a command. */
     private long paddingBytes;
 
     private long reservedBytes;
-    /** Whether the present request reserves each argument only when it is announced. */
-    private boolean estimateReleased;
+    private @Nullable SpilledArguments spilled;
 
-    public RequestParser(BufferBudget.Account account, KeyLayouts keyLayouts) {
+    public RequestParser(BufferBudget.Account account, Spiller spiller, KeyLayouts keyLayouts) {
         this.keyLayouts = keyLayouts;
         this.account = account;
+        this.spiller = spiller;
     }
 
     public boolean hasPartialRequest() {
-        return remainingArgumentCount > 0 || lineLength > 0 || discardingLine;
+        return remainingArgumentCount > 0 || lineLength > 0 || discardingLine || spilled != null;
+    }
+
+    /** Returns whether a request has arrived completely, and {@link #readRequest} will return it without any input. */
+    public boolean hasSpilledRequest() {
+        return spilled != null && remainingArgumentCount == 0;
     }
 
     /** Releases the reservation of an incomplete request. No input may follow. */
@@ -89,63 +97,83 @@ public final class RequestParser {
         line = new byte[SHORT_LINE_BYTES];
     }
 
-    /** Returns whether parsing is paused before an argument, until {@link #tryResume} finds memory for it. */
-    public boolean isAwaitingMemory() {
-        return sizeBytes + paddingBytes > reservedBytes + MAX_UNRESERVED_BYTES;
+    /** Returns whether parsing waits for memory or the file, until {@link #tryResume} succeeds. */
+    public boolean isPaused() {
+        if (spilled == null) {
+            return sizeBytes + paddingBytes > reservedBytes + MAX_UNRESERVED_BYTES;
+        }
+        return spilled.isBusy()
+                || spilled.hasFailed()
+                || (remainingArgumentCount == 0 && spilled.findLoadedArguments() == null);
     }
 
     /**
-     * Reserves memory for the awaited argument, and for the rest of the request as far as that predicts it.
+     * Reserves memory for the awaited argument, and for the rest of the request as far as {@code arguments} predict it.
      *
      * @param oldest whether the connection has no earlier command
-     * @throws CommandException if there is no room and the request cannot wait; parsing may continue
+     * @throws CommandException if neither the heap nor the file has room and the request cannot wait; parsing may continue
      */
-    public boolean tryResume(boolean oldest) {
+    public boolean tryResume(Arguments arguments, boolean oldest) {
+        if (spilled != null) {
+            resumeSpilledRequest(spilled, oldest);
+            return !isPaused();
+        }
         long argumentBytes = (long) awaitedLength + Arguments.OVERHEAD_BYTES;
-        // An estimate may be far too high, and the client may read no earlier reply before it has sent this request.
-        boolean skipsEstimate = estimateReleased || (!oldest && account.isSlowReader());
-        long laterBytes = skipsEstimate ? 0 : estimateLaterBytes(argumentBytes);
-        long laterPaddingBytes = laterBytes * paddingBytes / sizeBytes;
+        long laterBytes = estimateLaterBytes(arguments, argumentBytes);
         long neededBytes = sizeBytes + paddingBytes - reservedBytes;
-        long byteCount = neededBytes + laterBytes + laterPaddingBytes;
         boolean holdsMemory = sizeBytes - argumentBytes > MAX_WAITING_REQUEST_BYTES;
         Priority priority = !oldest ? Priority.PIPELINED : holdsMemory ? Priority.RUNNING : Priority.OLDEST;
-        if (account.tryReserve(byteCount, priority)) {
-            reservedBytes += byteCount;
-        } else if (priority == Priority.RUNNING) {
-            if (!account.tryReserve(neededBytes, priority)) {
-                throw refuseForLackOfMemory();
-            }
-            reservedBytes += neededBytes;
+        if (!tryReserve(neededBytes + laterBytes + laterBytes * paddingBytes / sizeBytes, priority)
+                && priority == Priority.RUNNING
+                && !tryReserve(neededBytes, priority)
+                && !trySpill(arguments)) {
+            throw refuseForLackOfMemory();
         }
-        return !isAwaitingMemory();
+        return !isPaused();
     }
 
-    /** Returns whether an incomplete request holds memory. */
-    public boolean hasReservation() {
-        return reservedBytes > 0;
+    private void resumeSpilledRequest(SpilledArguments request, boolean oldest) {
+        if (request.hasFailed()) {
+            throw refuseForLackOfMemory();
+        }
+        if (isPaused()
+                && !request.isBusy()
+                && tryReserve(sizeBytes + paddingBytes, oldest ? Priority.OLDEST : Priority.PIPELINED)) {
+            request.load(announcedCount);
+        }
     }
 
-    /** Returns the memory that is reserved for arguments that are not announced yet. */
-    public long getEstimatedBytes() {
-        return Math.max(0, reservedBytes - sizeBytes - paddingBytes);
+    private boolean tryReserve(long byteCount, Priority priority) {
+        boolean reserved = account.tryReserve(byteCount, priority);
+        reservedBytes += reserved ? byteCount : 0;
+        return reserved;
     }
 
-    /** Returns how many arguments of the present request are announced. */
-    public int getAnnouncedCount() {
-        return announcedCount;
+    /** Returns the memory that an incomplete request holds. */
+    public long getReservedBytes() {
+        return reservedBytes;
     }
 
-    /** Releases {@link #getEstimatedBytes}. The request is refused if a later argument then finds no room. */
-    public void releaseEstimate() {
-        long estimatedBytes = getEstimatedBytes();
-        reservedBytes -= estimatedBytes;
-        account.release(estimatedBytes);
-        estimateReleased = true;
+    /** Moves an incomplete request with {@code arguments} to the file. Returns false if that has no room, or the request is inline. */
+    public boolean trySpill(Arguments arguments) {
+        if (spilled != null || remainingArgumentCount == 0 || !spiller.file().acceptsGrowingData()) {
+            return false;
+        }
+        var request = new SpilledArguments(spiller.openQueue(), spiller.onProgress());
+        if (!request.tryReserve(Math.max(sizeBytes, reservedBytes))) {
+            return false;
+        }
+        long freedBytes = reservedBytes;
+        int missingBytes = awaitedLength == NO_ARGUMENT ? Math.max(0, remainingArgumentBytes - TERMINATOR_BYTES) : 0;
+        request.moveFrom(arguments, missingBytes, () -> account.release(freedBytes));
+        reservedBytes = 0;
+        spilled = request;
+        return true;
     }
 
-    /** A request that has begun cannot wait for more memory, so one of equal pairs or keys reserves them all, however large they are. */
-    private long estimateLaterBytes(long argumentBytes) {
+    /** The estimate only paces the uploads: if all began at once, most would end up in the file. */
+    private long estimateLaterBytes(Arguments arguments, long argumentBytes) {
+        int argumentsPerKey = arguments.getCount() > 0 ? keyLayouts.getArgumentsPerKey(arguments) : 0;
         long maxLaterBytes = Math.min(MAX_REQUEST_BYTES, account.getMaxBytes()) - sizeBytes;
         int keyCount = argumentsPerKey == 0 ? 0 : (announcedCount - 1) / argumentsPerKey;
         if (keyCount > 0) {
@@ -159,7 +187,7 @@ public final class RequestParser {
 
     /** Starts to discard the request that awaits memory, and returns its error. */
     public CommandException refuseForLackOfMemory() {
-        if (lineLength > 0) {
+        if (lineLength > 0 && remainingArgumentCount == 0) {
             line = new byte[SHORT_LINE_BYTES];
             lineLength = 0;
             discardingLine = true;
@@ -174,7 +202,13 @@ public final class RequestParser {
      * @throws CommandException if the request is too large; parsing may continue
      */
     public boolean readRequest(ByteBuf input, Arguments arguments, boolean authenticated) throws ProtocolException {
-        while (input.isReadable() && !isAwaitingMemory()) {
+        List<byte[]> loadedArguments = spilled == null ? null : spilled.findLoadedArguments();
+        if (loadedArguments != null) {
+            loadedArguments.forEach(arguments::addArgument);
+            releaseRequest();
+            return true;
+        }
+        while (input.isReadable() && !isPaused()) {
             if (remainingArgumentBytes > 0) {
                 readArgumentBytes(input, arguments);
             } else if (!tryReadShortHeader(input, authenticated) && readLine(input)) {
@@ -185,8 +219,8 @@ public final class RequestParser {
                 return true;
             }
         }
-        if (isAwaitingMemory()) {
-            argumentsPerKey = arguments.getCount() > 0 ? keyLayouts.getArgumentsPerKey(arguments) : 0;
+        if (spilled != null) {
+            spilled.flush();
         }
         return false;
     }
@@ -314,11 +348,18 @@ public final class RequestParser {
         if (sizeBytes > maxRequestBytes) {
             throw refuseRequest("ERR command must be at most %d bytes; split it".formatted(maxRequestBytes));
         }
+        if (spilled != null && !spilled.tryReserve(sizeBytes)) {
+            throw refuseForLackOfMemory();
+        }
     }
 
     private void readArgumentBytes(ByteBuf input, Arguments arguments) throws ProtocolException {
         if (awaitedLength != NO_ARGUMENT) {
-            arguments.addArgument(awaitedLength);
+            if (spilled == null) {
+                arguments.addArgument(awaitedLength);
+            } else {
+                spilled.addArgument(awaitedLength);
+            }
             awaitedLength = NO_ARGUMENT;
         }
         int remainingPayloadBytes = remainingArgumentBytes - TERMINATOR_BYTES;
@@ -326,6 +367,8 @@ public final class RequestParser {
             int byteCount = Math.min(remainingPayloadBytes, input.readableBytes());
             if (discarding) {
                 input.skipBytes(byteCount);
+            } else if (spilled != null) {
+                spilled.fillLastArgument(input, byteCount);
             } else {
                 arguments.fillLastArgument(input, remainingPayloadBytes, byteCount);
             }
@@ -353,7 +396,10 @@ public final class RequestParser {
         paddingBytes = 0;
         account.releaseLazily(reservedBytes);
         reservedBytes = 0;
-        estimateReleased = false;
         announcedCount = 0;
+        if (spilled != null) {
+            spilled.close();
+            spilled = null;
+        }
     }
 }

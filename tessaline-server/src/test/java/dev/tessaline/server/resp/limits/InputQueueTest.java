@@ -16,7 +16,7 @@ class InputQueueTest {
 
     @BeforeEach
     void fillBudgetWithCommands() {
-        budget.openAccount().reserve(BUDGET_BYTES);
+        budget.openAccount(() -> {}).reserve(BUDGET_BYTES);
     }
 
     @Test

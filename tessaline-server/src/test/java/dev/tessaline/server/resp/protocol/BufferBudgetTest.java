@@ -10,8 +10,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BufferBudgetTest {
@@ -26,9 +24,9 @@ class BufferBudgetTest {
     void runningReadGetsFreedMemoryBeforeALaterCommand() {
         int valueBytes = 8 << 20;
         var smallBudget = new BufferBudget(valueBytes * 3 / 2, 100);
-        BufferBudget.Account holder = smallBudget.openAccount();
-        BufferBudget.Account running = smallBudget.openAccount();
-        BufferBudget.Account later = smallBudget.openAccount();
+        BufferBudget.Account holder = smallBudget.openAccount(() -> {});
+        BufferBudget.Account running = smallBudget.openAccount(() -> {});
+        BufferBudget.Account later = smallBudget.openAccount(() -> {});
         holder.reserve(valueBytes);
         if (running.tryReserve(valueBytes, BufferBudget.Priority.RUNNING)
                 || later.tryReserve(valueBytes, BufferBudget.Priority.OLDEST)) {
@@ -47,7 +45,8 @@ class BufferBudgetTest {
         assertThat(fillPipeline()).isBetween(MAX_BYTES / 2, MAX_BYTES * 3 / 4);
 
         assertThat(fillPipeline()).isGreaterThan(1 << 20);
-        assertThat(budget.openAccount().tryReserve(8 << 20, Priority.OLDEST)).isTrue();
+        assertThat(budget.openAccount(() -> {}).tryReserve(8 << 20, Priority.OLDEST))
+                .isTrue();
     }
 
     @Test
@@ -58,13 +57,14 @@ class BufferBudgetTest {
         }
 
         assertThat(totalBytes).isLessThan(2 * MAX_BYTES);
-        assertThat(budget.openAccount().tryReserve(40_000, Priority.OLDEST)).isTrue();
+        assertThat(budget.openAccount(() -> {}).tryReserve(40_000, Priority.OLDEST))
+                .isTrue();
     }
 
     @Test
     void fullBudgetStopsAPipelineOfSmallCommands() {
-        budget.openAccount().reserve(MAX_BYTES);
-        Account account = budget.openAccount();
+        budget.openAccount(() -> {}).reserve(MAX_BYTES);
+        Account account = budget.openAccount(() -> {});
 
         for (int count = 0; count < 1000 && account.hasRoomForCommand(); count++) {
             account.reserve(600);
@@ -73,14 +73,12 @@ class BufferBudgetTest {
         assertThat(account.getUsedBytes()).isBetween(600L, MAX_BYTES / 10_000 + 600);
     }
 
-    @ParameterizedTest
-    @ValueSource(longs = {0, MAX_BYTES / 4})
-    void waitersWhoseArgumentsFillTheBudgetRunOneAtATime(long slowReaderBytes) {
-        openSlowReader(slowReaderBytes);
+    @Test
+    void waitersWhoseArgumentsFillTheBudgetRunOneAtATime() {
         long replyBytes = MAX_BYTES * 3 / 4;
         List<Account> waiters = new ArrayList<>();
         for (int count = 0; count < 12; count++) {
-            waiters.add(budget.openAccount());
+            waiters.add(budget.openAccount(() -> {}));
             waiters.getLast().reserve(MAX_BYTES / 16);
         }
         waiters.forEach(waiter ->
@@ -97,45 +95,50 @@ class BufferBudgetTest {
     }
 
     @Test
-    void waiterDoesNotExceedTwiceTheBudgetBesideASlowReader() {
-        Account reader = openSlowReader(MAX_BYTES);
-        List<Account> waiters = List.of(budget.openAccount(), budget.openAccount());
-        waiters.forEach(waiter -> waiter.reserve(MAX_BYTES / 4));
-        waiters.forEach(waiter -> assertThat(waiter.tryReserve(MAX_BYTES * 3 / 4, Priority.OLDEST))
-                .isFalse());
-
-        assertThat(waiters.getFirst().tryReserve(MAX_BYTES * 3 / 4, Priority.OLDEST))
-                .isFalse();
-
-        reader.release(MAX_BYTES / 2);
-        assertThat(waiters.getFirst().tryReserve(MAX_BYTES * 3 / 4, Priority.OLDEST))
-                .isTrue();
-    }
-
-    @Test
-    void paddedCommandDoesNotExceedTwiceTheBudgetBesideASlowReader() {
-        Account reader = openSlowReader(MAX_BYTES);
+    void paddedCommandRunsAloneAndLeavesNoBypassPool() {
+        Account holder = budget.openAccount(() -> {});
+        holder.reserve(MAX_BYTES / 2);
         AtomicInteger notificationCount = new AtomicInteger();
         Account waiter = budget.openAccount(notificationCount::incrementAndGet);
         assertThat(waiter.tryReserve(MAX_BYTES * 3 / 2, Priority.OLDEST)).isFalse();
 
-        reader.release(MAX_BYTES / 2);
+        holder.close();
 
         assertThat(notificationCount).hasValue(1);
         assertThat(waiter.tryReserve(MAX_BYTES * 3 / 2, Priority.OLDEST)).isTrue();
+        for (int count = 0; count < 2; count++) {
+            assertThat(budget.openAccount(() -> {}).tryReserve(100_000, Priority.OLDEST))
+                    .isFalse();
+        }
+    }
+
+    /** The busy connection always holds something, and acquires as much as it releases. */
+    @Test
+    void connectionThatIsNeverIdleDoesNotDelayAWaiter() {
+        Account large = budget.openAccount(() -> {});
+        assertThat(large.tryReserve(MAX_BYTES / 4, Priority.PIPELINED)).isTrue();
+        Account waiter = budget.openAccount(() -> {});
+
+        for (int step = 0; !waiter.tryReserve(MAX_BYTES, Priority.OLDEST); step++) {
+            assertThat(step).isLessThan(200);
+            large.release(100_000);
+            large.returnSurplus();
+            var _ = large.tryReserve(100_000, Priority.PIPELINED);
+        }
     }
 
     @Test
     void onlyMuchSmallerCommandsOvertakeAWaiter() {
-        Account holder = budget.openAccount();
+        Account holder = budget.openAccount(() -> {});
         assertThat(holder.tryReserve(40 << 20, Priority.OLDEST)).isTrue();
         AtomicInteger notificationCount = new AtomicInteger();
         Account waiter = budget.openAccount(notificationCount::incrementAndGet);
         assertThat(waiter.tryReserve(20 << 20, Priority.OLDEST)).isFalse();
-        Account similar = budget.openAccount();
+        Account similar = budget.openAccount(() -> {});
 
         assertThat(similar.tryReserve(12 << 20, Priority.OLDEST)).isFalse();
-        assertThat(budget.openAccount().tryReserve(1 << 20, Priority.OLDEST)).isTrue();
+        assertThat(budget.openAccount(() -> {}).tryReserve(1 << 20, Priority.OLDEST))
+                .isTrue();
 
         holder.close();
         assertThat(notificationCount).hasValue(1);
@@ -147,21 +150,21 @@ class BufferBudgetTest {
     @Test
     void smallerCommandsStopOvertakingAWaiterThatOnlyTheyKeepOut() {
         Queue<Account> running = new ArrayDeque<>();
-        for (Account next = budget.openAccount();
+        for (Account next = budget.openAccount(() -> {});
                 next.tryReserve(1 << 20, Priority.RUNNING);
-                next = budget.openAccount()) {
+                next = budget.openAccount(() -> {})) {
             running.add(next);
         }
-        Account waiter = budget.openAccount();
+        Account waiter = budget.openAccount(() -> {});
 
         for (int step = 0; !waiter.tryReserve(8 << 20, Priority.OLDEST); step++) {
             assertThat(step).as("commands that ended before the waiter").isLessThan(64);
             running.remove().close();
-            Account next = budget.openAccount();
+            Account next = budget.openAccount(() -> {});
             if (next.tryReserve(1 << 20, Priority.OLDEST)) {
                 running.add(next);
             }
-            Account small = budget.openAccount();
+            Account small = budget.openAccount(() -> {});
             assertThat(small.tryReserve(30_000, Priority.OLDEST)).isTrue();
             small.close();
         }
@@ -169,125 +172,42 @@ class BufferBudgetTest {
 
     @Test
     void smallerCommandsKeepOvertakingAWaiterThatAnEarlierCommandKeepsOut() {
-        assertThat(budget.openAccount().tryReserve(40 << 20, Priority.OLDEST)).isTrue();
-        assertThat(budget.openAccount().tryReserve(20 << 20, Priority.OLDEST)).isFalse();
+        assertThat(budget.openAccount(() -> {}).tryReserve(40 << 20, Priority.OLDEST))
+                .isTrue();
+        assertThat(budget.openAccount(() -> {}).tryReserve(20 << 20, Priority.OLDEST))
+                .isFalse();
 
         for (int count = 0; count < 1000; count++) {
-            Account next = budget.openAccount();
+            Account next = budget.openAccount(() -> {});
             assertThat(next.tryReserve(1 << 20, Priority.OLDEST)).isTrue();
             next.close();
         }
     }
 
-    @Test
-    void slowReadersDelayNobodyUntilTheyHoldMoreThanTheBudget() {
-        Account reader = budget.openAccount();
-        assertThat(reader.tryReserve(MAX_BYTES, Priority.OLDEST)).isTrue();
-        reader.setSlowReader(true);
-        assertThat(reader.tryReserve(1 << 20, Priority.PIPELINED)).isFalse();
-
-        Account second = budget.openAccount();
-        assertThat(second.tryReserve(MAX_BYTES, Priority.OLDEST)).isTrue();
-        second.setSlowReader(true);
-        Account third = budget.openAccount();
-        assertThat(third.tryReserve(8 << 20, Priority.OLDEST)).isFalse();
-
-        reader.close();
-        assertThat(third.tryReserve(MAX_BYTES, Priority.OLDEST)).isTrue();
-        second.close();
-        assertThat(budget.openAccount().tryReserve(8 << 20, Priority.OLDEST)).isFalse();
-    }
-
     /** Each step ends the oldest of about 2,000 small commands, and offers a new one before the waiter asks again. */
     @Test
-    @ExpectedToFail(
-            value = "commands of up to 32 KiB always overtake, so enough connections keep a large one out",
-            withExceptions = AssertionError.class)
     void smallCommandsOfManyConnectionsDoNotStarveAWaiter() {
         Queue<Account> running = new ArrayDeque<>();
-        for (Account next = budget.openAccount();
+        for (Account next = budget.openAccount(() -> {});
                 next.tryReserve(36_000, Priority.RUNNING);
-                next = budget.openAccount()) {
+                next = budget.openAccount(() -> {})) {
             running.add(next);
         }
-        Account waiter = budget.openAccount();
+        Account waiter = budget.openAccount(() -> {});
 
         for (int step = 0; !waiter.tryReserve(8 << 20, Priority.OLDEST); step++) {
             assertThat(step).as("commands that ended before the waiter").isLessThan(10_000);
             running.remove().close();
-            Account next = budget.openAccount();
+            Account next = budget.openAccount(() -> {});
             if (next.tryReserve(36_000, Priority.OLDEST)) {
                 running.add(next);
             }
         }
     }
 
-    /** Each pipeline stops once it has its share, and none frees anything before it has reached half of the budget. */
-    @Test
-    void blockedReadersGrowToHalfOfTheBudgetInTurn() {
-        List<Account> readers = new ArrayList<>();
-        for (int count = 0; count < 12; count++) {
-            Account reader = budget.openAccount();
-            growPipeline(reader, MAX_BYTES / 4);
-            reader.setSlowReader(true);
-            growPipeline(reader, MAX_BYTES / 2);
-            readers.add(reader);
-        }
-        // The first reader has found room, so it is not in the queue.
-        readers.removeFirst().close();
-
-        while (!readers.isEmpty()) {
-            readers.reversed().forEach(reader -> growPipeline(reader, MAX_BYTES / 2));
-
-            assertThat(readers.getFirst().getUsedBytes()).isEqualTo(MAX_BYTES / 2);
-            assertThat(readers.stream().mapToLong(Account::getUsedBytes).sum()).isLessThan(MAX_BYTES * 7 / 4);
-            readers.removeFirst().close();
-        }
-    }
-
-    @Test
-    void onlyBlockedReaderMayUseAllThatSlowReadersAreExemptFrom() {
-        Account reader = openSlowReader(MAX_BYTES / 16);
-        var _ = reader.tryReserve(MAX_BYTES * 7 / 8, Priority.PIPELINED);
-
-        assertThat(reader.tryReserve(MAX_BYTES * 7 / 8, Priority.PIPELINED)).isTrue();
-        assertThat(reader.tryReserve(MAX_BYTES / 8, Priority.PIPELINED)).isFalse();
-        assertThat(budget.openAccount().tryReserve(MAX_BYTES * 3 / 4, Priority.OLDEST))
-                .isTrue();
-    }
-
-    @Test
-    void blockedReaderSeesProgressOnlyIfTheFirstOneReads() {
-        List<Account> readers =
-                List.of(openSlowReader(MAX_BYTES), openSlowReader(MAX_BYTES), openSlowReader(MAX_BYTES));
-        readers.forEach(reader -> assertThat(reader.hasRoomForCommand()).isFalse());
-        Account last = readers.getLast();
-
-        readers.getFirst().close();
-        assertThat(last.pollBlockedReaderProgress()).isFalse();
-        readers.get(1).setSlowReader(false);
-
-        assertThat(last.pollBlockedReaderProgress()).isTrue();
-        assertThat(last.pollBlockedReaderProgress()).isFalse();
-    }
-
-    private static void growPipeline(Account account, long maxUsedBytes) {
-        boolean reserved = true;
-        while (reserved && account.getUsedBytes() < maxUsedBytes) {
-            reserved = account.tryReserve(64 << 10, Priority.PIPELINED);
-        }
-    }
-
-    private Account openSlowReader(long byteCount) {
-        Account reader = budget.openAccount();
-        reader.reserve(byteCount);
-        reader.setSlowReader(true);
-        return reader;
-    }
-
     /** Returns what a new connection can reserve for pipelined commands. */
     private long fillPipeline() {
-        Account account = budget.openAccount();
+        Account account = budget.openAccount(() -> {});
         boolean reserved = true;
         while (reserved) {
             reserved = account.tryReserve(1000, Priority.PIPELINED);
