@@ -17,10 +17,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Asks the members whose consent an exclusion needs. Confined to the control loop. */
+/** Asks the members whose consent an exclusion or a removal needs. Confined to the control loop. */
 final class ConsentClient {
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
 
@@ -49,25 +50,44 @@ final class ConsentClient {
         List<Member> members = listMembersToAsk(policy.createSpreadMap(subject), ranges, racks).stream()
                 .filter(member -> !member.id().equals(subject.id()))
                 .toList();
+        pollMembers(
+                members,
+                new ConsentServer.Request(
+                        subject.id(), spread ? ConsentServer.Action.SPREAD : ConsentServer.Action.REPLACE),
+                replies -> findRefusal(racks, members, ranges, replies)
+                        .or(() -> spread
+                                ? findFullReceiver(subject.rack(), members, replies)
+                                : findLocalShortage(ranges, replies)),
+                onConsent,
+                onRefusal);
+    }
+
+    /** Runs {@code onConsent} if every range has a voting owner in each rack that consents to the removal of {@code subject}. */
+    void requestRemovalConsent(Member subject, Runnable onConsent, Consumer<String> onRefusal) {
+        List<Integer> racks = IntStream.range(0, Member.RACK_COUNT).boxed().toList();
+        List<Member> members = context.membership().getMembers().stream()
+                .filter(member -> member.isActive() && context.membership().isUp(member.id()))
+                .toList();
+        pollMembers(
+                members,
+                new ConsentServer.Request(subject.id(), ConsentServer.Action.REMOVE),
+                replies -> findRefusal(racks, members, RangeSet.ALL, replies),
+                onConsent,
+                onRefusal);
+    }
+
+    private void pollMembers(
+            List<Member> members,
+            ConsentServer.Request request,
+            Function<Map<NodeId, ConsentServer.Reply>, Optional<String>> refusalFinder,
+            Runnable onConsent,
+            Consumer<String> onRefusal) {
         long startNanos = context.getTimeNanos();
-        poll.collectReplies(members, new ConsentServer.Request(subject.id(), spread), replies -> {
-            Optional<String> refusal = racks.stream()
-                    .flatMap(rack ->
-                            findRefusal(
-                                    members.stream()
-                                            .filter(member -> member.rack() == rack)
-                                            .toList(),
-                                    ranges,
-                                    replies)
-                                    .stream())
-                    .findFirst()
-                    .or(() -> spread
-                            ? findFullReceiver(subject.rack(), members, replies)
-                            : findLocalShortage(ranges, replies));
+        poll.collectReplies(members, request, replies -> {
             if (context.getTimeNanos() - startNanos > 2 * POLL_TIMEOUT.toNanos()) {
                 onRefusal.accept("the replies are outdated");
             } else {
-                refusal.ifPresentOrElse(onRefusal, onConsent);
+                refusalFinder.apply(replies).ifPresentOrElse(onRefusal, onConsent);
             }
         });
     }
@@ -124,6 +144,15 @@ final class ConsentClient {
     }
 
     private static Optional<String> findRefusal(
+            List<Integer> racks, List<Member> members, RangeSet ranges, Map<NodeId, ConsentServer.Reply> replies) {
+        return racks.stream()
+                .map(rack ->
+                        members.stream().filter(member -> member.rack() == rack).toList())
+                .flatMap(rackMembers -> findRackRefusal(rackMembers, ranges, replies).stream())
+                .findFirst();
+    }
+
+    private static Optional<String> findRackRefusal(
             List<Member> rackMembers, RangeSet ranges, Map<NodeId, ConsentServer.Reply> replies) {
         List<TokenRange> consentedRanges = new ArrayList<>();
         String refusal = "a range has no voting replica in one rack";

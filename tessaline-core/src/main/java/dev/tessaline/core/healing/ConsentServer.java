@@ -6,6 +6,7 @@ import dev.tessaline.core.health.Measure;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.RpcMethod;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
+import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
@@ -19,8 +20,8 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
- * Answers whether a member may be excluded. A witness consents for the ranges on which it votes, and a node of the
- * subject's rack for those that would spread to it. Consent protects availability and saves transfers; no write depends
+ * Answers whether a member may be excluded or removed. A witness consents for the ranges on which it votes, and a node of the
+ * subject's rack for those that would spread to it. Consent to an exclusion protects availability and saves transfers; no write depends
  * on it. Confined to the control loop.
  */
 final class ConsentServer {
@@ -38,16 +39,25 @@ final class ConsentServer {
     private final LocalHealth health;
     private final Map<NodeId, Consent> consentsBySubject = new HashMap<>();
 
-    /** {@code spread} says that no spare takes the tokens of the subject. */
-    record Request(NodeId subjectId, boolean spread) implements Encodable {
+    /** What the initiator would do with the subject. */
+    enum Action {
+        /** Exclude it in favour of a spare. */
+        REPLACE,
+        /** Exclude it, although no spare takes its tokens. */
+        SPREAD,
+        /** Remove it for good. It has no tokens. */
+        REMOVE
+    }
+
+    record Request(NodeId subjectId, Action action) implements Encodable {
         static Request decode(WireReader reader) {
-            return new Request(NodeId.decode(reader), reader.readBoolean());
+            return new Request(NodeId.decode(reader), reader.readEnum(Action.values()));
         }
 
         @Override
         public void encode(WireWriter writer) {
             subjectId.encode(writer);
-            writer.writeBoolean(spread);
+            writer.writeEnum(action);
         }
     }
 
@@ -95,6 +105,9 @@ final class ConsentServer {
 
     private Reply answerRequest(Request request) {
         Member subject = context.membership().getMember(request.subjectId);
+        if (subject != null && request.action == Action.REMOVE) {
+            return answerRemoval(subject);
+        }
         if (subject == null || !subject.isActive() || context.membership().isUp(subject.id())) {
             return Reply.refuse("the node is not DOWN in its view");
         }
@@ -104,7 +117,25 @@ final class ConsentServer {
         }
         return subject.rack() == context.getLocalMember().rack()
                 ? answerAsReceiver(subject)
-                : answerAsWitness(subject, request.spread);
+                : answerAsWitness(subject, request.action == Action.SPREAD);
+    }
+
+    private Reply answerRemoval(Member subject) {
+        if (!policy.isRemovable(subject)) {
+            return Reply.refuse("the node is UP or has tokens in its view, or healing is suspended");
+        }
+        RangeSet ranges = publishedRanges
+                .getSnapshot()
+                .findRanges(state -> state.voting() && isSettledWithout(state.descriptor(), subject.id()));
+        return new Reply(ranges, "", 0);
+    }
+
+    private static boolean isSettledWithout(RangeDescriptor descriptor, NodeId id) {
+        return descriptor.claims().isEmpty()
+                && descriptor.entries().stream()
+                        .noneMatch(entry -> entry.owner().equals(id)
+                                || (entry.pending() != null
+                                        && entry.pending().node().equals(id)));
     }
 
     private Reply answerAsWitness(Member subject, boolean spread) {

@@ -1,6 +1,5 @@
 package dev.tessaline.core.healing;
 
-import dev.tessaline.core.health.LocalHealth;
 import dev.tessaline.core.health.Problem;
 import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.liveness.MembershipService;
@@ -70,12 +69,11 @@ final class HealingInitiator {
         }
     }
 
-    HealingInitiator(HealingContext context, HealingPolicy policy, LocalHealth health) {
+    HealingInitiator(HealingContext context, HealingPolicy policy, ConsentClient consent) {
         this.context = context;
         this.membership = context.membership();
         this.policy = policy;
-        this.consent = new ConsentClient(context, policy, health);
-
+        this.consent = consent;
         this.startedCount = context.environment()
                 .metrics()
                 .registerCounter("healing_started", "Members that this node has excluded");

@@ -130,9 +130,14 @@ final class HealingPolicy {
 
     /** Returns how much longer {@code subject} must stay away, given evidence that it has done so for {@code duration}. */
     Duration computeRemainingDelay(Member subject, boolean spread, Duration duration) {
-        long graceNanos = isSuspended() ? 0 : context.getTimeNanos() - graceStartNanos;
         Duration required = context.settings().getRequiredDelay(membership.hasAnnouncedStop(subject.id()), spread);
-        return Duration.ofNanos(Math.max(0, required.toNanos() - Math.min(graceNanos, duration.toNanos())));
+        return Duration.ofNanos(
+                Math.max(0, required.toNanos() - limitToGracePeriod(duration).toNanos()));
+    }
+
+    private Duration limitToGracePeriod(Duration duration) {
+        long graceNanos = isSuspended() ? 0 : context.getTimeNanos() - graceStartNanos;
+        return Duration.ofNanos(Math.min(graceNanos, duration.toNanos()));
     }
 
     /** Returns the state of {@code subject}. Its reason is {@link HealingWait#CONSENT} once an initiator may act. */
@@ -191,6 +196,26 @@ final class HealingPolicy {
         }
         long[] tokens = subject.tokens().computeTokens(subject.id());
         return tokenMap.getTokenRanges(tokenMap.getTarget(tokens.length == 0 ? 0 : tokens[0], subject.rack()));
+    }
+
+    /** Returns whether this view permits the removal of {@code member}, however long it has been DOWN. */
+    boolean isRemovable(Member member) {
+        return member.state().isStandby()
+                && !membership.isUp(member.id())
+                && !isSuspended()
+                && context.settings().dailyLimit() > 0;
+    }
+
+    /** Returns whether this node should remove {@code member} now. Only the first NORMAL members that are UP do so. */
+    boolean isRemovalDue(Member member) {
+        return isRemovable(member)
+                && limitToGracePeriod(context.peers().getDownDuration(member.id()))
+                                .compareTo(context.settings().removalDelay())
+                        >= 0
+                && membership.getMembers().stream()
+                        .filter(other -> other.state() == NodeState.NORMAL && membership.isUp(other.id()))
+                        .limit(MAX_INITIATOR_COUNT)
+                        .anyMatch(context.getLocalMember()::equals);
     }
 
     /** Returns the token map after the ranges of {@code subject} have spread. */

@@ -17,19 +17,23 @@ public final class HealingService {
     private final HealingPolicy policy;
     private final ConsentServer consentServer;
     private final HealingInitiator initiator;
+    private final StandbyRemover remover;
 
     public HealingService(HealingContext context, PublishedRanges publishedRanges, LocalHealth health) {
         this.context = context;
         this.membership = context.membership();
         this.policy = new HealingPolicy(context);
         this.consentServer = new ConsentServer(context, policy, publishedRanges, health);
-        this.initiator = new HealingInitiator(context, policy, health);
+        ConsentClient consent = new ConsentClient(context, policy, health);
+        this.initiator = new HealingInitiator(context, policy, consent);
+        this.remover = new StandbyRemover(context, policy, consent);
         health.addCheck(initiator::findBlockedAttempt);
     }
 
     /** Starts once the process is a member. */
     public void start() {
         consentServer.start();
+        remover.start();
         membership.addListener(this::updateView);
         updateView();
     }
@@ -70,5 +74,6 @@ public final class HealingService {
     private void updateView() {
         policy.updateView();
         initiator.requestCheck();
+        remover.requestCheck();
     }
 }

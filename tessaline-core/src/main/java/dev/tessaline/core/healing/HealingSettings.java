@@ -7,11 +7,14 @@ import java.time.Duration;
  *
  * @param delay how long a member must be unreachable before a spare replaces it
  * @param stopDelay the same for a member that has announced its stop, if that is longer
+ * @param removalDelay how long a member without tokens must be DOWN before it is removed
  * @param concurrencyLimit the number of spares that may rebuild at a time
  * @param dailyLimit the number of members that may be excluded within a day
  */
-public record HealingSettings(Duration delay, Duration stopDelay, int concurrencyLimit, int dailyLimit) {
-    public static final HealingSettings DEFAULT = new HealingSettings(Duration.ofMinutes(5), Duration.ofHours(1), 2, 3);
+public record HealingSettings(
+        Duration delay, Duration stopDelay, Duration removalDelay, int concurrencyLimit, int dailyLimit) {
+    public static final HealingSettings DEFAULT =
+            new HealingSettings(Duration.ofMinutes(5), Duration.ofHours(1), Duration.ofDays(1), 2, 3);
 
     /** Spreading fills the other nodes of the rack, and a later replacement moves the data a second time. */
     private static final int SPREAD_DELAY_FACTOR = 12;

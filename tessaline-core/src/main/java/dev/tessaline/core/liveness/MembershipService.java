@@ -31,6 +31,7 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -178,6 +179,21 @@ public final class MembershipService implements ClusterView, MembershipControl {
     /** Publishes the permanent removal of another node. */
     public void publishRemoval(NodeId id, Completion onDurable) {
         publishDurably(id, NodeState.REMOVED, getProtocols().gossiper()::publishRemoval, onDurable);
+    }
+
+    /** Publishes the removal of another node if it still meets {@code condition} by the time that this is durable. */
+    public void publishRemovalIf(NodeId id, Predicate<Member> condition, Completion onDurable) {
+        saveAndPublish(
+                id,
+                member -> condition.test(member) ? member.withState(NodeState.REMOVED) : member,
+                member -> {
+                    if (member.state().isDeparted()) {
+                        getProtocols().gossiper().publishRemoval(member);
+                    } else {
+                        store.saveLater(member);
+                    }
+                },
+                onDurable);
     }
 
     /** Publishes another member as OUT, unless it has lost its tokens by the time that this is durable. */

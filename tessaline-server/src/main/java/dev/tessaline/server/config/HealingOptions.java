@@ -23,6 +23,13 @@ final class HealingOptions {
     private long stopDelayMillis = HealingSettings.DEFAULT.stopDelay().toMillis();
 
     @Option(
+            names = "--heal-remove-delay-ms",
+            paramLabel = "MILLIS",
+            description =
+                    "Time for which a replaced node or a spare must be DOWN before it is removed. Default: ${DEFAULT-VALUE}.")
+    private long removalDelayMillis = HealingSettings.DEFAULT.removalDelay().toMillis();
+
+    @Option(
             names = "--heal-concurrency-limit",
             paramLabel = "COUNT",
             description = "Spares that may rebuild at a time. Default: ${DEFAULT-VALUE}.")
@@ -37,12 +44,17 @@ final class HealingOptions {
     void validateSettings() {
         NodeOptions.checkRange("--heal-delay-ms", delayMillis, MIN_DELAY_MILLIS, MAX_DELAY_MILLIS);
         NodeOptions.checkRange("--heal-stop-delay-ms", stopDelayMillis, 0, MAX_DELAY_MILLIS);
+        NodeOptions.checkRange("--heal-remove-delay-ms", removalDelayMillis, MIN_DELAY_MILLIS, MAX_DELAY_MILLIS);
         NodeOptions.checkRange("--heal-concurrency-limit", concurrencyLimit, 1, Integer.MAX_VALUE);
         NodeOptions.checkRange("--heal-daily-limit", dailyLimit, 0, Integer.MAX_VALUE);
     }
 
     HealingSettings createSettings() {
         return new HealingSettings(
-                Duration.ofMillis(delayMillis), Duration.ofMillis(stopDelayMillis), concurrencyLimit, dailyLimit);
+                Duration.ofMillis(delayMillis),
+                Duration.ofMillis(stopDelayMillis),
+                Duration.ofMillis(removalDelayMillis),
+                concurrencyLimit,
+                dailyLimit);
     }
 }

@@ -2,6 +2,7 @@ package dev.tessaline.simulator.healing;
 
 import static dev.tessaline.simulator.healing.HealingScenario.DELAY;
 import static dev.tessaline.simulator.healing.HealingScenario.KEY;
+import static dev.tessaline.simulator.healing.HealingScenario.REMOVAL_DELAY;
 import static dev.tessaline.simulator.healing.HealingScenario.SETTINGS;
 import static dev.tessaline.simulator.healing.HealingScenario.STOP_DELAY;
 import static dev.tessaline.simulator.healing.HealingScenario.TOKEN;
@@ -194,7 +195,7 @@ class HealingRestraintTest {
     @Test
     void concurrencyLimitDelaysASecondRebuild() {
         HealingScenario scenario =
-                new HealingScenario(6, TokenScheme.GROUPED, new HealingSettings(DELAY, STOP_DELAY, 1, 3));
+                new HealingScenario(6, TokenScheme.GROUPED, new HealingSettings(DELAY, STOP_DELAY, REMOVAL_DELAY, 1, 3));
         SimulatedNode spare = scenario.addSpare(0);
         scenario.addSpare(1);
         scenario.blockTransfers(spare);
@@ -217,7 +218,7 @@ class HealingRestraintTest {
     @Test
     void witnessConsentsForOneRackAtATime() {
         HealingScenario scenario = new HealingScenario(
-                3, TokenScheme.GROUPED, new HealingSettings(Duration.ofSeconds(1), STOP_DELAY, 2, 3));
+                3, TokenScheme.GROUPED, new HealingSettings(Duration.ofSeconds(1), STOP_DELAY, REMOVAL_DELAY, 2, 3));
         SimulatedNode secondSpare = scenario.addSpare(1);
         // Only the witness in rack c gets the requests of this spare.
         scenario.cutLink(scenario.addSpare(0), scenario.ownerB);
@@ -301,7 +302,7 @@ class HealingRestraintTest {
                 1,
                 ClusterSettings.DEFAULT.withProtocol(ClusterSettings.DEFAULT
                         .protocol()
-                        .withHealing(new HealingSettings(Duration.ofSeconds(1), STOP_DELAY, 2, 3))));
+                        .withHealing(new HealingSettings(Duration.ofSeconds(1), STOP_DELAY, REMOVAL_DELAY, 2, 3))));
         MixedReleases releases = MixedReleases.initializeCluster(cluster, 4, TokenScheme.GROUPED);
         cluster.getNode("a1").retire();
         cluster.getNodes().getActiveNodes().forEach(releases::upgradeNode);

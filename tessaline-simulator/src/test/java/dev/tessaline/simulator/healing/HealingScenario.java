@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class HealingScenario {
     static final Duration DELAY = Duration.ofSeconds(20);
     static final Duration STOP_DELAY = Duration.ofSeconds(90);
-    static final HealingSettings SETTINGS = new HealingSettings(DELAY, STOP_DELAY, 2, 3);
+    static final Duration REMOVAL_DELAY = Duration.ofDays(1);
+    static final HealingSettings SETTINGS = new HealingSettings(DELAY, STOP_DELAY, REMOVAL_DELAY, 2, 3);
     static final String KEY = "vehicle";
     static final long TOKEN = Key.of(KEY).getToken();
 

@@ -2,6 +2,7 @@ package dev.tessaline.simulator.healing;
 
 import static dev.tessaline.simulator.healing.HealingScenario.DELAY;
 import static dev.tessaline.simulator.healing.HealingScenario.KEY;
+import static dev.tessaline.simulator.healing.HealingScenario.REMOVAL_DELAY;
 import static dev.tessaline.simulator.healing.HealingScenario.SETTINGS;
 import static dev.tessaline.simulator.healing.HealingScenario.STOP_DELAY;
 import static dev.tessaline.simulator.healing.HealingScenario.TOKEN;
@@ -393,7 +394,7 @@ class SpareReplacementTest {
     @Test
     void twentyDeathsInARowNeedNoCommand() {
         HealingScenario scenario =
-                new HealingScenario(6, TokenScheme.GROUPED, new HealingSettings(DELAY, STOP_DELAY, 2, 20));
+                new HealingScenario(6, TokenScheme.GROUPED, new HealingSettings(DELAY, STOP_DELAY, REMOVAL_DELAY, 2, 20));
         for (int index = 0; index < 20; index++) {
             int rack = index % 2;
             SimulatedNode spare = scenario.addSpare(rack);
@@ -410,7 +411,7 @@ class SpareReplacementTest {
     @EnumSource(TokenScheme.class)
     void rackWithoutASpareAbsorbsTheRangesOnceItHasRoom(TokenScheme scheme) {
         HealingScenario scenario =
-                new HealingScenario(6, scheme, new HealingSettings(Duration.ofSeconds(5), STOP_DELAY, 2, 3));
+                new HealingScenario(6, scheme, new HealingSettings(Duration.ofSeconds(5), STOP_DELAY, REMOVAL_DELAY, 2, 3));
         scenario.ownerA.crash();
         SimulatedNode receiver =
                 scenario.cluster.getNode(scenario.ownerA.getName().equals("a1") ? "a2" : "a1");

@@ -36,7 +36,7 @@ final class HealingProblemFinder {
                     null,
                     "healing has excluded " + formatNames(excludedNames),
                     status.underReplicatedRanges().isEmpty()
-                            ? "restart such a node to make it a spare, or run `tessaline remove NAME` if it is gone for good"
+                            ? "restart such a node to make it a spare; otherwise healing removes it after --heal-remove-delay-ms, or `tessaline remove NAME` does at once"
                             : "keep the disk of such a node until every range has three replicas again"));
         }
         if (healing.paused()) {
