@@ -8,6 +8,7 @@ import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.NodeProcess;
 import dev.tessaline.bench.cluster.Polling;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -16,8 +17,11 @@ import java.util.SplittableRandom;
 final class DeathsScenario {
     private static final int DEATH_COUNT = 20;
 
-    /** A conditional write that was forwarded to the dying node fails, and so do those that queue behind it meanwhile. */
-    private static final long FORWARDING_TIMEOUT_MICROS = 2_000_000;
+    /** A write is forwarded only to a node that has answered within the longest hedge delay, which is below this. */
+    private static final long MAX_TICKET_AGE_MICROS = 250_000;
+
+    /** The check of a death begins this long before it, so that it covers the calls that are running then. */
+    private static final Duration LEAD_TIME = Duration.ofSeconds(2);
 
     static final List<String> START_ARGUMENTS = List.of("--heal-delay-ms=5000", "--heal-daily-limit=" + DEATH_COUNT);
 
@@ -26,6 +30,11 @@ final class DeathsScenario {
 
     /** The spare of each rack. */
     private final List<NodeProcess> spares = new ArrayList<>();
+
+    /** The last death lies between these times. */
+    private long deathStartMicros;
+
+    private long deathEndMicros;
 
     DeathsScenario(AuditedCluster audit) {
         this.audit = audit;
@@ -40,27 +49,43 @@ final class DeathsScenario {
             List<NodeProcess> candidates = audit.cluster.getNodesExcept(spares);
             NodeProcess victim = candidates.get(random.nextInt(candidates.size()));
             boolean silent = number % 2 == 0;
-            long lastExcusedMicros = audit.recording.getTimeMicros() + FORWARDING_TIMEOUT_MICROS;
             audit.expectCalls(
                     "served while %s dies (%d of %d)".formatted(victim, number, DEATH_COUNT),
                     audit.cluster.getNodesExcept(List.of(victim)),
                     () -> runDeath(victim, silent),
-                    call -> call.isSuccessful()
-                            || (call.isConditionalWrite()
-                                    && call.isTimeout()
-                                    && call.startMicros() < lastExcusedMicros));
+                    call -> call.isSuccessful() || isLostWithHome(call) || isReadBeforeLostWrite(call));
         }
+    }
+
+    /** Returns whether {@code call} may have been forwarded to the node that has died. */
+    private boolean isLostWithHome(Call call) {
+        return call.isConditionalWrite()
+                && call.result().equals("UNCERTAIN")
+                && call.startMicros() < deathEndMicros + MAX_TICKET_AGE_MICROS
+                && call.endMicros() > deathStartMicros;
+    }
+
+    private boolean isReadBeforeLostWrite(Call call) {
+        return call.isRead()
+                && call.result().equals("NOQUORUM")
+                && audit.recording.getCalls().stream()
+                        .filter(other -> other.pipelineId() == call.pipelineId()
+                                && other.access().key().equals(call.access().key()))
+                        .dropWhile(other -> !other.equals(call))
+                        .anyMatch(this::isLostWithHome);
     }
 
     /** A {@code silent} machine neither closes nor refuses connections, as after a loss of power. */
     private void runDeath(NodeProcess victim, boolean silent) throws IOException, InterruptedException {
         int rackIndex = LocalCluster.RACKS.indexOf(victim.getRack());
         NodeProcess spare = spares.get(rackIndex);
-        long startMicros = audit.recording.getTimeMicros();
+        Thread.sleep(LEAD_TIME);
+        deathStartMicros = audit.recording.getTimeMicros();
         if (silent) {
             audit.testbed.getNetwork().disconnectNode(victim);
         }
         audit.killNodes(List.of(victim));
+        deathEndMicros = audit.recording.getTimeMicros();
         Polling.waitUntil(
                 "%s has replaced %s".formatted(spare, victim),
                 TIMEOUT,
@@ -70,7 +95,7 @@ final class DeathsScenario {
                         .filter(ClusterStatus.NodeStatus::isNormalAndUp)
                         .isPresent());
         audit.recording.logEvent("three copies %d ms after the death of %s"
-                .formatted((audit.recording.getTimeMicros() - startMicros) / 1000, victim));
+                .formatted((audit.recording.getTimeMicros() - deathStartMicros) / 1000, victim));
         audit.cluster.retireNode(victim);
         victim.deleteData();
         spares.set(rackIndex, startSpare(victim.getRack()));

@@ -18,13 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class ForwardObserver {
     private final NodeRegistry nodes;
     private final Map<Source, Resend> lastResends = new HashMap<>();
-    private final Map<BatchId, Long> sendCounts = new HashMap<>();
+    private final Map<BatchId, Long> firstSendNanos = new HashMap<>();
 
     private record Source(SimulatedHost host, Key key) {}
 
     private record BatchId(long senderId, long batchId) {}
 
-    private record Resend(SimulatedHost home, long timeNanos) {}
+    private record Resend(SimulatedHost home, long firstSendNanos) {}
 
     ForwardObserver(NodeRegistry nodes) {
         this.nodes = nodes;
@@ -32,8 +32,8 @@ final class ForwardObserver {
     }
 
     /**
-     * Returns the node to which {@code coordinator} has sent a batch on one of {@code keys} again since {@code startNanos}.
-     * It does so only for writes whose results are late. Returns null if there is none, or {@code call} did not time out.
+     * Returns the node to which {@code coordinator} has first sent a batch on one of {@code keys} since {@code startNanos}, and then again.
+     * It does so only for writes whose results are late. A call that has only waited behind such a batch must succeed. Returns null if there is none, or {@code call} did not time out.
      */
     @Nullable
     SimulatedNode findLateHome(SimulatedNode coordinator, List<Key> keys, Call call, long startNanos) {
@@ -44,7 +44,7 @@ final class ForwardObserver {
                 ? null
                 : keys.stream()
                         .map(key -> lastResends.get(new Source(host, key)))
-                        .filter(resend -> resend != null && resend.timeNanos >= startNanos)
+                        .filter(resend -> resend != null && resend.firstSendNanos >= startNanos)
                         .map(resend -> nodes.getNode(resend.home.getName()))
                         .findFirst()
                         .orElse(null);
@@ -53,12 +53,11 @@ final class ForwardObserver {
     private void observePacket(Packet packet) {
         if (packet.type() == ForwardedBatch.TYPE) {
             ForwardedBatch batch = ForwardedBatch.decode(new WireReader(packet.payload()));
-            if (sendCounts.merge(new BatchId(batch.senderId(), batch.batchId()), 1L, Long::sum) > 1) {
-                lastResends.put(
-                        new Source(packet.source(), batch.key()),
-                        new Resend(
-                                packet.destination(),
-                                nodes.getSimulation().getScheduler().getTimeNanos()));
+            Long firstNanos = firstSendNanos.putIfAbsent(
+                    new BatchId(batch.senderId(), batch.batchId()),
+                    nodes.getSimulation().getScheduler().getTimeNanos());
+            if (firstNanos != null) {
+                lastResends.put(new Source(packet.source(), batch.key()), new Resend(packet.destination(), firstNanos));
             }
         }
     }
