@@ -87,6 +87,11 @@ public final class Node {
         }
     }
 
+    /** Returns whether this node runs forwarded requests, for which a stop should wait. Any thread may call this method. */
+    public boolean hasForwardedBatches() {
+        return lifecycle.isStarted() && services.hasForwardedBatches();
+    }
+
     /** Returns whether the process has started as a member, and so can coordinate. Any thread may call this method. */
     public boolean isMember() {
         return lifecycle.isStarted();

@@ -82,7 +82,12 @@ public final class Coordinator implements KeyValueService {
 
     /** Makes the other coordinators choose another home before this process stops. Any thread may call this method. */
     public void stopAcceptingForwardedBatches() {
-        forwardServer.stopTickets();
+        forwardServer.stopAccepting();
+    }
+
+    /** Returns whether a stop would leave the writes of another coordinator UNCERTAIN. Any thread may call this method. */
+    public boolean hasForwardedBatches() {
+        return forwardServer.hasRunningBatches();
     }
 
     @Override

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,8 @@ final class ForwardServer {
     private final Map<Long, SenderState> senders = new HashMap<>();
     private List<ForwardServer> servers = List.of(this);
     private volatile boolean stopping;
+
+    private final AtomicInteger runningBatchCount = new AtomicInteger();
 
     /** A batch that has started. It has requests while it runs, and then results if those are kept. */
     private record Entry(@Nullable ForwardedRequests requests, ForwardedBatch.@Nullable Results results) {}
@@ -64,7 +67,11 @@ final class ForwardServer {
         this.environment = environment;
         this.dispatcher = dispatcher;
         requestContext = new ForwardedRequests.Context(
-                service, environment.loop(), context.clusterClock(), codec, forwarder::isForwarding);
+                service,
+                environment.loop(),
+                context.clusterClock(),
+                codec,
+                key -> stopping || forwarder.isForwarding(key));
     }
 
     /** {@code allServers} are those of all data loops, in the same order for each. */
@@ -74,8 +81,14 @@ final class ForwardServer {
         dispatcher.register(ForwardedBatch.TYPE, ForwardedBatch::decode, this::handleBatch);
     }
 
-    void stopTickets() {
+    /** Issues no further ticket, and returns new batches to their senders. Any thread may call this method. */
+    void stopAccepting() {
         stopping = true;
+    }
+
+    /** Any thread may call this method. */
+    boolean hasRunningBatches() {
+        return runningBatchCount.get() > 0;
     }
 
     boolean isServerOf(long token) {
@@ -138,12 +151,14 @@ final class ForwardServer {
             }
             return;
         }
+        runningBatchCount.incrementAndGet();
         requests.submitAll(encodedResults -> {
             ForwardedBatch.Results results = batch.createResults(encodedResults);
             state.batches.replace(
                     batch.batchId(),
                     new Entry(null, encodedResults.length <= MAX_RETAINED_RESULT_BYTES ? results : null));
             reply.accept(results);
+            runningBatchCount.decrementAndGet();
         });
     }
 

@@ -33,7 +33,7 @@ final class ForwardedRequests {
         private final EventLoop loop;
         private final ClusterClock clock;
         private final ForwardCodec codec;
-        private final Predicate<Key> isForwarding;
+        private final Predicate<Key> isRefused;
         private long reservedBytes;
 
         Context(
@@ -41,8 +41,8 @@ final class ForwardedRequests {
                 EventLoop loop,
                 ClusterClock clock,
                 ForwardCodec codec,
-                Predicate<Key> isForwarding) {
-            this.isForwarding = isForwarding;
+                Predicate<Key> isRefused) {
+            this.isRefused = isRefused;
             this.codec = codec;
             this.service = service;
             this.loop = loop;
@@ -84,7 +84,7 @@ final class ForwardedRequests {
     void submitAll(Consumer<byte[]> receiver) {
         onFinished = receiver;
         unfinishedCount = requests.size();
-        if (!context.isForwarding.test(key) && tryReserve(sizeBytes)) {
+        if (!context.isRefused.test(key) && tryReserve(sizeBytes)) {
             requests.forEach(context.service::submit);
         } else {
             requests.forEach(request -> request.onFailure(new RequestException(RequestException.Kind.OVERLOADED)));

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * share their proposals. The key's later requests wait, as behind any batch. Confined to one data loop.
  *
  * <p>Once a write has been sent, only its home may run it. The home gives it a version only during a
- * <i>lease</i>, which the sender extends while the home answers or nothing else waits.
+ * <i>lease</i>, which the sender extends while the home answers, or the key's other requests can still wait for it.
  * When the lease ends, the write is UNCERTAIN, and the
  * key's later requests still have time to run. A batch of reads returns to its coordinator as soon as the home is late.
  */
@@ -42,8 +42,14 @@ final class Forwarder {
     /** The part of the request timeout after which a write is sent again, and a read returns to its coordinator. */
     private static final int RESEND_DELAY_DIVISOR = 32;
 
-    /** The part of the request timeout for which a lease outlasts the last answer of the home. */
-    private static final int LEASE_DIVISOR = 4;
+    /** The part of the request timeout for which a lease outlasts the last answer of the home at least. */
+    private static final int MIN_LEASE_DIVISOR = 4;
+
+    /** The part of its timeout that a request keeps if it waits for a silent home. */
+    private static final int RESERVED_TIME_DIVISOR = 2;
+
+    /** The part of its timeout that such a request keeps for its store, in place of the usual one. */
+    private static final int MIN_STORE_TIME_DIVISOR = 12;
 
     private final RoundTable rounds;
     private final LocalProcess localProcess;
@@ -168,7 +174,7 @@ final class Forwarder {
         private final ForwardedBatch message;
         private final boolean readOnly;
         private final long startNanos = rounds.getTimeNanos();
-        private long leaseEndNanos = startNanos + timeoutNanos / LEASE_DIVISOR;
+        private long leaseEndNanos = startNanos;
         private Cancellable timer = () -> {};
 
         Call(ProposalOperation operation, HomeSelector.Home home, ForwardTicket deadline, byte[] requests) {
@@ -196,6 +202,7 @@ final class Forwarder {
                 home.send(message);
                 scheduleReadCheck();
             } else {
+                extendLease(timeoutNanos / MIN_LEASE_DIVISOR);
                 sendWrites();
             }
         }
@@ -222,13 +229,21 @@ final class Forwarder {
             });
         }
 
-        private void extendLease() {
-            leaseEndNanos = rounds.getTimeNanos() + timeoutNanos / LEASE_DIVISOR;
+        /** A lease cannot be shortened, so it must also leave the reserved time to a request that arrives next. */
+        private void extendLease(long minNanos) {
+            long nowNanos = rounds.getTimeNanos();
+            long reservedNanos = timeoutNanos / RESERVED_TIME_DIVISOR;
+            long maxNanos = timeoutNanos - reservedNanos;
+            KeyRequest waiting = operation.batch.findFirstReadOrSuccessor();
+            long leaseNanos = waiting == null
+                    ? maxNanos
+                    : Math.clamp(waiting.getDeadlineNanos() - reservedNanos - nowNanos, minNanos, maxNanos);
+            leaseEndNanos += Math.max(0, nowNanos + leaseNanos - leaseEndNanos);
         }
 
         private void sendWrites() {
-            if (!operation.batch.hasSuccessors() && rounds.getCluster().isUp(home.getNode())) {
-                extendLease();
+            if (rounds.getCluster().isUp(home.getNode())) {
+                extendLease(0);
             }
             long deadlineNanos = operation.batch.getFirst().getDeadlineNanos();
             long leaseMarginNanos = Math.max(0, deadlineNanos - leaseEndNanos);
@@ -236,6 +251,7 @@ final class Forwarder {
             if (remainingNanos <= 0) {
                 finish();
                 home.avoidFor(timeoutNanos);
+                postponeQueryDeadlines();
                 operation.batch.failAfterStore();
                 return;
             }
@@ -244,6 +260,11 @@ final class Forwarder {
                     .schedule(
                             Duration.ofNanos(Math.min(timeoutNanos / RESEND_DELAY_DIVISOR, remainingNanos)),
                             this::sendWrites);
+        }
+
+        private void postponeQueryDeadlines() {
+            operation.batch.postponeQueryDeadlines(
+                    rounds.getTimeNanos() - startNanos, timeoutNanos / MIN_STORE_TIME_DIVISOR);
         }
 
         private boolean matchesRequests(List<ForwardCodec.Outcome> outcomes) {
@@ -260,15 +281,25 @@ final class Forwarder {
 
         private void handleOutcomes(List<ForwardCodec.Outcome> outcomes) {
             if (outcomes.isEmpty()) {
-                extendLease();
+                extendLease(timeoutNanos / MIN_LEASE_DIVISOR);
             } else if (matchesRequests(outcomes)) {
                 finishBatch(outcomes);
             }
         }
 
         private void finishBatch(List<ForwardCodec.Outcome> outcomes) {
-            if (outcomes.stream().allMatch(Call::isRefusedByHome)) {
+            // The refused requests at the end can run again without changing the order.
+            int finishedCount = outcomes.size();
+            while (finishedCount > 0 && isRefusedByHome(outcomes.get(finishedCount - 1))) {
+                finishedCount--;
+            }
+            if (finishedCount < outcomes.size()) {
                 home.avoidFor(timeoutNanos);
+            }
+            if (rounds.getTimeNanos() - startNanos > timeoutNanos / MIN_LEASE_DIVISOR) {
+                postponeQueryDeadlines();
+            }
+            if (finishedCount == 0) {
                 returnBatch();
                 return;
             }
@@ -280,6 +311,9 @@ final class Forwarder {
                     case ForwardCodec.Failure failure -> request.refusal = failure.cause();
                 }
                 operation.batch.recordValue(request.getRecord());
+                if (index == finishedCount) {
+                    operation.batch.postponeRequestsAfter(request);
+                }
             }
             operation.batch.complete();
         }

@@ -183,8 +183,25 @@ final class KeyQueue {
             return false;
         }
 
-        boolean hasSuccessors() {
-            return firstSuccessor != null;
+        /** Returns the earliest request that may still succeed after {@link #failAfterStore}, or null. */
+        @Nullable
+        KeyRequest findFirstReadOrSuccessor() {
+            KeyRequest request = first;
+            while (request != null && !request.isRead()) {
+                request = request.next;
+            }
+            return request != null ? request : firstSuccessor;
+        }
+
+        /** Gives the queries of all requests up to {@code waitNanos} more, but leaves {@code storeNanos} before each deadline. */
+        void postponeQueryDeadlines(long waitNanos, long storeNanos) {
+            for (KeyRequest head : new @Nullable KeyRequest[] {first, firstSuccessor}) {
+                for (KeyRequest request = head; request != null; request = request.next) {
+                    long waitedNanos = Math.min(waitNanos, context.rounds().getTimeNanos() - request.queuedNanos);
+                    long spareNanos = request.getDeadlineNanos() - storeNanos - request.queryDeadlineNanos;
+                    request.queryDeadlineNanos += Math.max(0, Math.min(waitedNanos, spareNanos));
+                }
+            }
         }
 
         int countRequests() {

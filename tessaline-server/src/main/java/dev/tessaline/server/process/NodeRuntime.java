@@ -197,7 +197,13 @@ final class NodeRuntime {
         loops.getControlLoop().execute(node::announceStop);
         respServer.redirectClusterClients(hasLeft);
         respServer.drain(CLIENT_DRAIN_TIMEOUT);
-        Thread.sleep(PEER_DRAIN_DELAY);
+        long deadlineNanos = System.nanoTime() + CLIENT_DRAIN_TIMEOUT.toNanos();
+        boolean runsBatches;
+        // The results of the last forwarded batch get a whole delay to reach their coordinator.
+        do {
+            runsBatches = node.hasForwardedBatches();
+            Thread.sleep(PEER_DRAIN_DELAY);
+        } while ((runsBatches || node.hasForwardedBatches()) && System.nanoTime() - deadlineNanos < 0);
     }
 
     private NodeStatistics createStatistics() {

@@ -211,11 +211,7 @@ class ForwardingTest extends ProposalFixture {
     @Test
     void aHomeThatDiesFailsOnlyTheConditionalWritesThatItHad() {
         contendKey();
-        network.addSendListener(packet -> {
-            if (isBatch(packet) && home.host.isRunning()) {
-                home.host.crash();
-            }
-        });
+        crashHomeAtFirstBatch();
         var _ = proposer.get(KEY);
         CompletableFuture<VersionedValue> readOfOtherClient =
                 startAsClient("other", call -> proposer.coordinator.get(KEY, call));
@@ -259,6 +255,72 @@ class ForwardingTest extends ProposalFixture {
 
         assertThat(cluster.awaitCompletion(result)).isGreaterThan(Duration.ofMillis(900));
         assertThat(result.join()).isEqualTo(2);
+    }
+
+    @Test
+    void aWriteOutlastsAShortPauseOfItsHomeAlthoughOthersWaitBehindIt() {
+        contendKey();
+        network.addSendListener(packet -> {
+            if (isBatch(packet) && batches.size() == 1) {
+                home.host.pause(Duration.ofMillis(800));
+            }
+        });
+
+        CompletableFuture<Long> result = startIncrement(proposer);
+        CompletableFuture<String> read = proposer.get(KEY);
+        CompletableFuture<?> write = proposer.set(KEY, "later");
+
+        assertThat(cluster.awaitCompletion(result)).isGreaterThan(Duration.ofMillis(800));
+        assertThat(result.join()).isEqualTo(2);
+        assertThat(cluster.awaitResult(read)).isEqualTo("2");
+        cluster.awaitResult(write);
+        assertThat(readValue()).isEqualTo("later");
+    }
+
+    @Test
+    void aSetBehindADeadHomeStillHasTimeForASlowQuery() {
+        contendKey();
+        crashHomeAtFirstBatch();
+        var _ = startIncrement(proposer);
+        runFor(5);
+        NetworkRule queries = network.hold(packet -> packet.type() == QUERY_TYPE);
+
+        CompletableFuture<?> write = proposer.set(KEY, "later");
+        runFor(1500);
+        queries.release();
+
+        cluster.awaitResult(write);
+        assertThat(readValue()).isEqualTo("later");
+    }
+
+    @Test
+    void aReadInTheBatchOfADeadHomeSucceedsIfNothingWaitsBehindIt() {
+        contendKey();
+        crashHomeAtFirstBatch();
+        var _ = proposer.get(KEY);
+
+        CompletableFuture<Long> write = startIncrement(proposer);
+        CompletableFuture<String> read = proposer.get(KEY);
+
+        assertThat(cluster.awaitFailure(write)).isEqualTo(RequestException.Kind.UNCERTAIN);
+        assertThat(cluster.awaitResult(read)).isEqualTo("1");
+    }
+
+    /** The home starts the first write at once, and reaches the others only after the lease. */
+    @Test
+    void writesThatTheHomeRefusesDuringAPauseOfTheirCoordinatorRunAgain() {
+        contendKey();
+        NetworkRule accepts = holdRecords(home, first, second, third);
+        var _ = proposer.get(KEY);
+        List<CompletableFuture<Long>> results =
+                IntStream.range(0, 3).mapToObj(_ -> startIncrement(proposer)).toList();
+        runFor(10);
+        proposer.host.pause(Duration.ofMillis(1000));
+        runFor(950);
+        accepts.release();
+
+        assertThat(results.stream().map(cluster::awaitResult)).containsExactly(2L, 3L, 4L);
+        assertThat(readValue()).isEqualTo("4");
     }
 
     /** While their views of a move differ, two nodes can each take the other for the home. */
@@ -326,6 +388,41 @@ class ForwardingTest extends ProposalFixture {
         assertThat(cluster.awaitResult(startIncrement(proposer))).isEqualTo(2);
 
         assertThat(batches).hasSize(1).noneMatch(batch -> batch.destination().equals(home.host));
+    }
+
+    @Test
+    void aBatchThatArrivesDuringAStopReturnsToItsCoordinator() {
+        contendKey();
+        network.addSendListener(packet -> {
+            if (isBatch(packet)) {
+                home.coordinator.stopAcceptingForwardedBatches();
+            }
+        });
+        List<Packet> homePrepares =
+                recordPackets(packet -> hasPrepare(packet) && packet.source().equals(home.host));
+
+        assertThat(cluster.awaitResult(startIncrement(proposer))).isEqualTo(2);
+
+        assertThat(batches).hasSize(1);
+        assertThat(homePrepares).isEmpty();
+    }
+
+    @Test
+    void aStopThatWaitsForTheRunningBatchesFailsNoWrite() {
+        contendKey();
+        cluster.nodes.forEach(node -> node.host.getDisk().setLatency(Duration.ofMillis(250)));
+        CompletableFuture<Long> result = startIncrement(proposer);
+        runFor(10);
+
+        home.coordinator.stopAcceptingForwardedBatches();
+        do {
+            runFor(10);
+        } while (home.coordinator.hasForwardedBatches());
+        runFor(10);
+        home.host.crash();
+
+        assertThat(batches).isNotEmpty();
+        assertThat(cluster.awaitResult(result)).isEqualTo(2);
     }
 
     @Test
@@ -408,6 +505,14 @@ class ForwardingTest extends ProposalFixture {
                     }
                 });
         return result;
+    }
+
+    private void crashHomeAtFirstBatch() {
+        network.addSendListener(packet -> {
+            if (isBatch(packet) && home.host.isRunning()) {
+                home.host.crash();
+            }
+        });
     }
 
     private void contendKey() {

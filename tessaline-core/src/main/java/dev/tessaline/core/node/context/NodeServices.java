@@ -270,6 +270,10 @@ public final class NodeServices {
         coordinators.forEach(Coordinator::stopAcceptingForwardedBatches);
     }
 
+    public boolean hasForwardedBatches() {
+        return coordinators.stream().anyMatch(Coordinator::hasForwardedBatches);
+    }
+
     public Coordinator getCoordinator(int loopIndex) {
         return coordinators.get(loopIndex);
     }
