@@ -108,7 +108,7 @@ final class ConsentServer {
         if (subject != null && request.action == Action.REMOVE) {
             return answerRemoval(subject);
         }
-        if (subject == null || !subject.isActive() || context.membership().isUp(subject.id())) {
+        if (subject == null || !policy.isSubject(subject)) {
             return Reply.refuse("the node is not DOWN in its view");
         }
         HealingWait obstacle = policy.findObstacle(subject);

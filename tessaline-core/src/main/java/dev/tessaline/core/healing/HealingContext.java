@@ -6,6 +6,7 @@ import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.store.MetadataStore;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
@@ -16,7 +17,8 @@ public record HealingContext(
         Rpc rpc,
         LocalProcess localProcess,
         MembershipService membership,
-        PeerTable peers) {
+        PeerTable peers,
+        MetadataStore metadata) {
     Member getLocalMember() {
         return Objects.requireNonNull(membership.getMember(localProcess.getNodeId()));
     }

@@ -16,12 +16,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Excludes members of the local rack. A standby member first joins with the subject's tokens, which changes no target,
  * and excludes the subject once gossip has spread that. Any other member only excludes it, so that its ranges spread. Each
- * step needs fresh consent. Gossip holds all the state, so a restart needs no handling. Confined to the control loop.
+ * step needs fresh consent. A successor whose disk stays full <b>yields</b>, and is then excluded like a dead member. Gossip holds all the state, so a restart needs no handling. Confined to the control loop.
  */
 final class HealingInitiator {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
@@ -55,6 +56,12 @@ final class HealingInitiator {
 
     private int releaseCheckCount;
     private boolean predecessorRemains;
+
+    /** The checks of the present rebuild that have found the disk full. */
+    private long fullDiskCheckCount;
+
+    /** Whether this process has yielded and not finished since. Two small spares would use up the daily limit in turns. */
+    private boolean diskTooSmall;
 
     private static final class Attempt {
         final long dueNanos;
@@ -122,11 +129,17 @@ final class HealingInitiator {
             releaseCheckCount = 0;
         }
         predecessorRemains = predecessor != null;
+        boolean diskFull = local.isSuccessor() && !context.metadata().isDiskWritable();
+        fullDiskCheckCount = local.isSuccessor() ? fullDiskCheckCount + (diskFull ? 1 : 0) : 0;
+        diskTooSmall = local.healing().yielding() || (diskTooSmall && local.state() != NodeState.NORMAL);
         if (predecessor != null) {
             finishReplacement(predecessor);
         } else if (lost) {
             releaseTokensIfPersistent("another node has taken them");
-
+        } else if (diskFull
+                && !local.healing().yielding()
+                && CHECK_INTERVAL.multipliedBy(fullDiskCheckCount).compareTo(context.settings().delay()) >= 0) {
+            yieldTokens();
         } else if (!dueSubjects.isEmpty()) {
             beginExclusion(dueSubjects.getFirst(), policy.isSpreading(local, dueSubjects.getFirst()));
         } else {
@@ -179,16 +192,21 @@ final class HealingInitiator {
             } else {
                 context.environment()
                         .log()
-                        .info("taking the tokens of %s, which is unreachable".formatted(subject.name()));
+                        .info("taking the tokens of " + describeSubject(subject));
                 membership.publishChange(
                         local -> local.state().isStandby() ? local.succeed(subject) : local,
                         _ -> scheduleCheck(ANNOUNCEMENT_DELAY));
             }
         };
-        consent.requestConsent(subject, spread, onConsent, refusal -> {
+        Consumer<String> onRefusal = refusal -> {
             attempt.refusal = refusal;
             scheduleCheck(RETRY_INTERVAL);
-        });
+        };
+        if (diskTooSmall && !spread) {
+            onRefusal.accept("its disk was too small for its last rebuild; enlarge it and restart the spare");
+        } else {
+            consent.requestConsent(subject, spread, onConsent, onRefusal);
+        }
     }
 
     private void finishReplacement(Member predecessor) {
@@ -205,14 +223,26 @@ final class HealingInitiator {
                 this::releaseTokensIfPersistent);
     }
 
+    /** The tokens stay here until another member takes them, so the rebuild goes on if space is freed first. */
+    private void yieldTokens() {
+        context.environment().log().warn("the disk has been full for --heal-delay-ms during the rebuild; asking healing to replace this node");
+        membership.publishChange(
+                local -> local.isSuccessor() ? local.withHealing(local.healing().asYielding()) : local,
+                _ -> scheduleCheck(RETRY_INTERVAL));
+    }
+
+    private static String describeSubject(Member subject) {
+        return subject.name() + (subject.healing().yielding() ? ", whose disk is too small" : ", which is unreachable");
+    }
+
     private void excludeMember(Member subject, String consequence) {
         membership.publishExclusion(subject.id(), context.getUnixMinute(), failure -> {
             if (failure == null) {
                 startedCount.increment();
                 context.environment()
                         .log()
-                        .warn("healing has excluded %s, which is unreachable; %s"
-                                .formatted(subject.name(), consequence));
+                        .warn("healing has excluded %s; %s"
+                                .formatted(describeSubject(subject), consequence));
             }
             scheduleCheck(RETRY_INTERVAL);
         });

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides from the local view whether a member that is DOWN, the <b>subject</b>, may be excluded, and by whom. Confined
+ * Decides from the local view whether a member that is DOWN or yields, the <b>subject</b>, may be excluded, and by whom. Confined
  * to the control loop.
  */
 final class HealingPolicy {
@@ -59,13 +59,13 @@ final class HealingPolicy {
                 }
             }
         }
-        subjects = downMembers;
+        subjects = membership.getMembers().stream().filter(this::isSubject).toList();
         manyNodesDown = membership.isIsolated()
-                || isAboveFraction(subjects.size(), IntStream.of(activeCounts).sum(), MAX_DOWN_FRACTION)
+                || isAboveFraction(downMembers.size(), IntStream.of(activeCounts).sum(), MAX_DOWN_FRACTION)
                 || IntStream.range(0, Member.RACK_COUNT)
                         .anyMatch(rack -> isAboveFraction(
-                                subjects.stream()
-                                        .filter(subject -> subject.rack() == rack)
+                                downMembers.stream()
+                                        .filter(member -> member.rack() == rack)
                                         .count(),
                                 activeCounts[rack],
                                 MAX_DOWN_FRACTION_OF_RACK));
@@ -73,6 +73,15 @@ final class HealingPolicy {
 
     private static boolean isAboveFraction(long downCount, int memberCount, double fraction) {
         return downCount > 1 && downCount > fraction * memberCount;
+    }
+
+    boolean isSubject(Member member) {
+        return member.isActive() && (!membership.isUp(member.id()) || isYielding(member));
+    }
+
+    /** Such a member has waited for the delay itself, and needs no evidence from others. */
+    private boolean isYielding(Member member) {
+        return member.healing().yielding() && membership.isUp(member.id());
     }
 
     List<Member> getSubjects() {
@@ -99,6 +108,7 @@ final class HealingPolicy {
         List<Member> otherSuccessors = membership.getMembers().stream()
                 .filter(member -> member.isSuccessor()
                         && membership.isUp(member.id())
+                        && !isYielding(member)
                         && !member.healing().predecessor().equals(subject.id()))
                 .toList();
         long announcedCount = otherSuccessors.stream()
@@ -130,6 +140,9 @@ final class HealingPolicy {
 
     /** Returns how much longer {@code subject} must stay away, given evidence that it has done so for {@code duration}. */
     Duration computeRemainingDelay(Member subject, boolean spread, Duration duration) {
+        if (isYielding(subject)) {
+            return Duration.ZERO;
+        }
         Duration required = context.settings().getRequiredDelay(membership.hasAnnouncedStop(subject.id()), spread);
         return Duration.ofNanos(
                 Math.max(0, required.toNanos() - limitToGracePeriod(duration).toNanos()));
@@ -165,7 +178,7 @@ final class HealingPolicy {
      */
     List<Member> listInitiators(Member subject) {
         List<Member> members = membership.getMembers().stream()
-                .filter(member -> member.rack() == subject.rack() && membership.isUp(member.id()))
+                .filter(member -> member.rack() == subject.rack() && membership.isUp(member.id()) && !isYielding(member))
                 .toList();
         boolean target = subject.state().isStaying() && membership.getTokenMap().getOwnership(subject.id()) > 0;
         return Stream.<Predicate<Member>>of(

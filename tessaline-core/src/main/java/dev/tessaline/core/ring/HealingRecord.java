@@ -15,6 +15,7 @@ import java.util.Comparator;
  * @param exclusionCount the exclusions up to that one, each within a day of the one before
  * @param pauseSequence orders the commands to pause and resume; that of the last one that this member was given, or 0
  * @param paused whether that command was a pause
+ * @param yielding whether this successor asks to be replaced, because its disk is too small for its rebuild
  */
 public record HealingRecord(
         NodeId predecessor,
@@ -22,9 +23,10 @@ public record HealingRecord(
         int exclusionMinute,
         int exclusionCount,
         long pauseSequence,
-        boolean paused)
+        boolean paused,
+        boolean yielding)
         implements Encodable {
-    public static final HealingRecord NONE = new HealingRecord(NodeId.NONE, 0, 0, 0, 0, false);
+    public static final HealingRecord NONE = new HealingRecord(NodeId.NONE, 0, 0, 0, 0, false, false);
 
     /** The greatest record in this order says whether healing is paused. A pause wins over a concurrent resume. */
     public static final Comparator<HealingRecord> PAUSE_ORDER =
@@ -39,6 +41,7 @@ public record HealingRecord(
                 reader.readVarInt(),
                 reader.readVarInt(),
                 reader.readVarLong(),
+                reader.readBoolean(),
                 reader.readBoolean());
     }
 
@@ -49,16 +52,20 @@ public record HealingRecord(
 
     public HealingRecord withPause(long newSequence, boolean newPaused) {
         return new HealingRecord(
-                predecessor, predecessorEpoch, exclusionMinute, exclusionCount, newSequence, newPaused);
+                predecessor, predecessorEpoch, exclusionMinute, exclusionCount, newSequence, newPaused, yielding);
+    }
+
+    public HealingRecord asYielding() {
+        return new HealingRecord(predecessor, predecessorEpoch, exclusionMinute, exclusionCount, pauseSequence, paused, true);
     }
 
     HealingRecord withPredecessor(NodeId id, int epoch) {
-        return new HealingRecord(id, epoch, exclusionMinute, exclusionCount, pauseSequence, paused);
+        return new HealingRecord(id, epoch, exclusionMinute, exclusionCount, pauseSequence, paused, false);
     }
 
     HealingRecord withExclusion(int nowMinute) {
         return new HealingRecord(
-                NodeId.NONE, 0, nowMinute, countRecentExclusions(nowMinute) + 1, pauseSequence, paused);
+                NodeId.NONE, 0, nowMinute, countRecentExclusions(nowMinute) + 1, pauseSequence, paused, false);
     }
 
     HealingRecord withLaterPauseOf(HealingRecord other) {
@@ -73,5 +80,6 @@ public record HealingRecord(
         writer.writeVarInt(exclusionCount);
         writer.writeVarLong(pauseSequence);
         writer.writeBoolean(paused);
+        writer.writeBoolean(yielding);
     }
 }

@@ -109,7 +109,7 @@ class ReconcilerTest {
                 -1,
                 -1,
                 -1,
-                new HealingRecord(new NodeId(-1), 1 << 19, Integer.MAX_VALUE, 10_000, 1L << 34, true));
+                new HealingRecord(new NodeId(-1), 1 << 19, Integer.MAX_VALUE, 10_000, 1L << 34, true, true));
         List<Accusation> accusations = IntStream.range(0, LivenessReport.MAX_PUBLISHED_ACCUSATION_COUNT)
                 .mapToObj(index -> new Accusation(new NodeId(index), accusedGeneration, accusedIncarnation))
                 .toList();

@@ -83,7 +83,8 @@ record RunParameters(
     private static HealingSettings drawHealing(RandomChoices random, int minDelayMillis, int maxDelayMillis) {
         Duration delay = random.drawMillis(minDelayMillis, maxDelayMillis);
         // The end of a long fault falls before or after the removal of the replaced node.
-        return new HealingSettings(delay, delay.multipliedBy(3), delay.multipliedBy(4), random.drawInt(1, 2), Integer.MAX_VALUE);
+        return new HealingSettings(
+                delay, delay.multipliedBy(3), delay.multipliedBy(4), random.drawInt(1, 2), Integer.MAX_VALUE);
     }
 
     private static RunParameters draw(RandomChoices random, RunProfile profile, HealingSettings healing) {

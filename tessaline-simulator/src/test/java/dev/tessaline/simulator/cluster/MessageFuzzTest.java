@@ -79,7 +79,8 @@ class MessageFuzzTest {
     private static final int MUTATIONS_PER_MESSAGE = 4;
     private static final int ALWAYS_MUTATED_MESSAGE_COUNT = 40;
     private static final Duration STEP_DURATION = Duration.ofSeconds(3);
-    private static final HealingSettings HEALING = new HealingSettings(STEP_DURATION, STEP_DURATION, STEP_DURATION.multipliedBy(10), 1, 1);
+    private static final HealingSettings HEALING =
+            new HealingSettings(STEP_DURATION, STEP_DURATION, STEP_DURATION.multipliedBy(10), 1, 1);
     private static final List<Encodable> EXTREME_FIELDS = LongStream.of(
                     0, -1, Integer.MAX_VALUE, Long.MAX_VALUE, Long.MIN_VALUE)
             .boxed()

@@ -194,8 +194,8 @@ class HealingRestraintTest {
 
     @Test
     void concurrencyLimitDelaysASecondRebuild() {
-        HealingScenario scenario =
-                new HealingScenario(6, TokenScheme.GROUPED, new HealingSettings(DELAY, STOP_DELAY, REMOVAL_DELAY, 1, 3));
+        HealingScenario scenario = new HealingScenario(
+                6, TokenScheme.GROUPED, new HealingSettings(DELAY, STOP_DELAY, REMOVAL_DELAY, 1, 3));
         SimulatedNode spare = scenario.addSpare(0);
         scenario.addSpare(1);
         scenario.blockTransfers(spare);

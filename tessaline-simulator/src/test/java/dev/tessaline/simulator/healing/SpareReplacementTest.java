@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -247,6 +248,89 @@ class SpareReplacementTest {
         scenario.verifyFinalState();
     }
 
+    /** The ids of the spares decide which of them wins the tokens before the exclusion, so they differ with the count. */
+    @ParameterizedTest
+    @CsvSource({"3, GROUPED", "6, GROUPED", "9, GROUPED", "3, INDEPENDENT", "6, INDEPENDENT"})
+    void secondSpareReplacesOneWhoseDiskIsTooSmall(int founderCount, TokenScheme scheme) {
+        HealingScenario scenario = new HealingScenario(founderCount, scheme, SETTINGS);
+        SimulatedNode spare = scenario.addSpare(0);
+        spare.getDisk().setCapacityBytes(scenario.ownerA.getDisk().getUsedBytes() / 2);
+        RangeSet expectedRanges = scenario.ownerC.getView().getTokenMap().getTargetRanges(scenario.ownerA.getId());
+        scenario.ownerA.retire();
+        scenario.awaitClaim();
+        scenario.assertNothingMoves(DELAY.multipliedBy(3));
+        assertThat(spare.getMember().state()).isEqualTo(NodeState.JOINING);
+
+        SimulatedNode secondSpare = scenario.addSpare(0);
+        scenario.awaitState(secondSpare, NodeState.NORMAL);
+
+        assertThat(secondSpare.getStates().findRanges(ReplicaState::voting)).isEqualTo(expectedRanges);
+        scenario.awaitState(spare, NodeState.SPARE);
+        assertThat(spare.getDisk().getUsedBytes()).isZero();
+        scenario.verifyFinalState();
+    }
+
+    @Test
+    void spareWhoseDiskIsFullForLessThanTheDelayFinishes() {
+        HealingScenario scenario = new HealingScenario(3);
+        List<SimulatedNode> spares = List.of(scenario.addSpare(0), scenario.addSpare(0));
+        spares.forEach(spare -> spare.getDisk().setOnReserve(true));
+        scenario.ownerA.retire();
+        scenario.awaitClaim();
+
+        scenario.assertNothingMoves(DELAY.dividedBy(2));
+        spares.forEach(spare -> spare.getDisk().setOnReserve(false));
+
+        scenario.verifyFinalState();
+        assertThat(scenario.countExclusions()).isEqualTo(1);
+    }
+
+    @Test
+    void twoSparesThatAreTooSmallDoNotReplaceEachOtherInTurns() {
+        HealingScenario scenario = new HealingScenario(3);
+        Stream.of(scenario.addSpare(0), scenario.addSpare(0))
+                .forEach(spare -> spare.getDisk().setOnReserve(true));
+
+        scenario.ownerA.retire();
+        scenario.cluster.runFor(DELAY.multipliedBy(10));
+
+        assertThat(scenario.countExclusions()).isEqualTo(2);
+        scenario.assertKeysAreReadable();
+    }
+
+    @Test
+    void returnedNodeReplacesASpareWhoseDiskIsTooSmall() {
+        HealingScenario scenario = new HealingScenario(3);
+        SimulatedNode spare = scenario.addSpare(0);
+        spare.getDisk().setOnReserve(true);
+        scenario.ownerA.crash();
+        scenario.awaitClaim();
+        scenario.writeKeys();
+
+        scenario.ownerA.start();
+        scenario.awaitState(spare, NodeState.SPARE);
+
+        scenario.awaitState(scenario.ownerA, NodeState.NORMAL);
+        scenario.verifyFinalState();
+    }
+
+    @Test
+    void onlySpareOfARackReportsItsFullDiskAndFinishesOnceItHasSpace() {
+        HealingScenario scenario = new HealingScenario(3);
+        SimulatedNode spare = scenario.addSpare(0);
+        spare.getDisk().setOnReserve(true);
+        scenario.ownerA.retire();
+        scenario.awaitClaim();
+        scenario.assertNothingMoves(DELAY.multipliedBy(2));
+        assertThat(scenario.listWaitReasons()).containsExactly(HealingWait.NO_SUCCESSOR);
+
+        spare.getDisk().setOnReserve(false);
+
+        scenario.verifyFinalState();
+        assertThat(spare.getMember().state()).isEqualTo(NodeState.NORMAL);
+        assertThat(scenario.listWaitReasons()).isEmpty();
+    }
+
     @Test
     void formerReceiverOfADeadNodeDeletesItsPartialCopy() {
         HealingScenario scenario = new HealingScenario(3);
@@ -393,8 +477,8 @@ class SpareReplacementTest {
 
     @Test
     void twentyDeathsInARowNeedNoCommand() {
-        HealingScenario scenario =
-                new HealingScenario(6, TokenScheme.GROUPED, new HealingSettings(DELAY, STOP_DELAY, REMOVAL_DELAY, 2, 20));
+        HealingScenario scenario = new HealingScenario(
+                6, TokenScheme.GROUPED, new HealingSettings(DELAY, STOP_DELAY, REMOVAL_DELAY, 2, 20));
         for (int index = 0; index < 20; index++) {
             int rack = index % 2;
             SimulatedNode spare = scenario.addSpare(rack);
@@ -410,8 +494,8 @@ class SpareReplacementTest {
     @ParameterizedTest
     @EnumSource(TokenScheme.class)
     void rackWithoutASpareAbsorbsTheRangesOnceItHasRoom(TokenScheme scheme) {
-        HealingScenario scenario =
-                new HealingScenario(6, scheme, new HealingSettings(Duration.ofSeconds(5), STOP_DELAY, REMOVAL_DELAY, 2, 3));
+        HealingScenario scenario = new HealingScenario(
+                6, scheme, new HealingSettings(Duration.ofSeconds(5), STOP_DELAY, REMOVAL_DELAY, 2, 3));
         scenario.ownerA.crash();
         SimulatedNode receiver =
                 scenario.cluster.getNode(scenario.ownerA.getName().equals("a1") ? "a2" : "a1");

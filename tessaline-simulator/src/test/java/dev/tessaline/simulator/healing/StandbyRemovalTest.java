@@ -123,14 +123,18 @@ class StandbyRemovalTest {
         node.start();
         scenario.assertNothingMoves(REMOVAL_DELAY.multipliedBy(2));
 
-        assertThat(getState(scenario.ownerC, node))
-                .isEqualTo(node.isRunning() ? NodeState.SPARE : NodeState.REMOVED);
+        assertThat(getState(scenario.ownerC, node)).isEqualTo(node.isRunning() ? NodeState.SPARE : NodeState.REMOVED);
         scenario.verifyFinalState();
     }
 
     private void awaitRemoval(SimulatedNode subject) {
-        scenario.cluster.getSimulation().getScheduler().runUntil(
-                () -> getState(scenario.ownerC, subject) == NodeState.REMOVED, Duration.ofSeconds(30), Duration.ofMillis(100));
+        scenario.cluster
+                .getSimulation()
+                .getScheduler()
+                .runUntil(
+                        () -> getState(scenario.ownerC, subject) == NodeState.REMOVED,
+                        Duration.ofSeconds(30),
+                        Duration.ofMillis(100));
         assertThat(getState(scenario.ownerC, subject)).isEqualTo(NodeState.REMOVED);
     }
 }
