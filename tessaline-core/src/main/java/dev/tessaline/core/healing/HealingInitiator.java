@@ -138,7 +138,10 @@ final class HealingInitiator {
             releaseTokensIfPersistent("another node has taken them");
         } else if (diskFull
                 && !local.healing().yielding()
-                && CHECK_INTERVAL.multipliedBy(fullDiskCheckCount).compareTo(context.settings().delay()) >= 0) {
+                && CHECK_INTERVAL
+                                .multipliedBy(fullDiskCheckCount)
+                                .compareTo(context.settings().delay())
+                        >= 0) {
             yieldTokens();
         } else if (!dueSubjects.isEmpty()) {
             beginExclusion(dueSubjects.getFirst(), policy.isSpreading(local, dueSubjects.getFirst()));
@@ -190,9 +193,7 @@ final class HealingInitiator {
             } else if (spread) {
                 excludeMember(subject, "its ranges spread over its rack");
             } else {
-                context.environment()
-                        .log()
-                        .info("taking the tokens of " + describeSubject(subject));
+                context.environment().log().info("taking the tokens of " + describeSubject(subject));
                 membership.publishChange(
                         local -> local.state().isStandby() ? local.succeed(subject) : local,
                         _ -> scheduleCheck(ANNOUNCEMENT_DELAY));
@@ -225,7 +226,10 @@ final class HealingInitiator {
 
     /** The tokens stay here until another member takes them, so the rebuild goes on if space is freed first. */
     private void yieldTokens() {
-        context.environment().log().warn("the disk has been full for --heal-delay-ms during the rebuild; asking healing to replace this node");
+        context.environment()
+                .log()
+                .warn(
+                        "the disk has been full for --heal-delay-ms during the rebuild; asking healing to replace this node");
         membership.publishChange(
                 local -> local.isSuccessor() ? local.withHealing(local.healing().asYielding()) : local,
                 _ -> scheduleCheck(RETRY_INTERVAL));
@@ -241,8 +245,7 @@ final class HealingInitiator {
                 startedCount.increment();
                 context.environment()
                         .log()
-                        .warn("healing has excluded %s; %s"
-                                .formatted(describeSubject(subject), consequence));
+                        .warn("healing has excluded %s; %s".formatted(describeSubject(subject), consequence));
             }
             scheduleCheck(RETRY_INTERVAL);
         });

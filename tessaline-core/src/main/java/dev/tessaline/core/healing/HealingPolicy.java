@@ -61,7 +61,8 @@ final class HealingPolicy {
         }
         subjects = membership.getMembers().stream().filter(this::isSubject).toList();
         manyNodesDown = membership.isIsolated()
-                || isAboveFraction(downMembers.size(), IntStream.of(activeCounts).sum(), MAX_DOWN_FRACTION)
+                || isAboveFraction(
+                        downMembers.size(), IntStream.of(activeCounts).sum(), MAX_DOWN_FRACTION)
                 || IntStream.range(0, Member.RACK_COUNT)
                         .anyMatch(rack -> isAboveFraction(
                                 downMembers.stream()
@@ -178,7 +179,8 @@ final class HealingPolicy {
      */
     List<Member> listInitiators(Member subject) {
         List<Member> members = membership.getMembers().stream()
-                .filter(member -> member.rack() == subject.rack() && membership.isUp(member.id()) && !isYielding(member))
+                .filter(member ->
+                        member.rack() == subject.rack() && membership.isUp(member.id()) && !isYielding(member))
                 .toList();
         boolean target = subject.state().isStaying() && membership.getTokenMap().getOwnership(subject.id()) > 0;
         return Stream.<Predicate<Member>>of(

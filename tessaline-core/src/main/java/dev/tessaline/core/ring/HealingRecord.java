@@ -56,7 +56,8 @@ public record HealingRecord(
     }
 
     public HealingRecord asYielding() {
-        return new HealingRecord(predecessor, predecessorEpoch, exclusionMinute, exclusionCount, pauseSequence, paused, true);
+        return new HealingRecord(
+                predecessor, predecessorEpoch, exclusionMinute, exclusionCount, pauseSequence, paused, true);
     }
 
     HealingRecord withPredecessor(NodeId id, int epoch) {

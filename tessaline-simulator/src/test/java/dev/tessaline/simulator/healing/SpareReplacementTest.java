@@ -250,14 +250,15 @@ class SpareReplacementTest {
 
     /** The ids of the spares decide which of them wins the tokens before the exclusion, so they differ with the count. */
     @ParameterizedTest
-    @CsvSource({"3, GROUPED", "6, GROUPED", "9, GROUPED", "3, INDEPENDENT", "6, INDEPENDENT"})
-    void secondSpareReplacesOneWhoseDiskIsTooSmall(int founderCount, TokenScheme scheme) {
+    @CsvSource({"3, GROUPED, 0", "6, GROUPED, 0", "9, GROUPED, 0", "3, INDEPENDENT, 0", "6, INDEPENDENT, 1"})
+    void secondSpareReplacesOneWhoseDiskIsTooSmall(int founderCount, TokenScheme scheme, long storedBytes) {
         HealingScenario scenario = new HealingScenario(founderCount, scheme, SETTINGS);
         SimulatedNode spare = scenario.addSpare(0);
-        spare.getDisk().setCapacityBytes(scenario.ownerA.getDisk().getUsedBytes() / 2);
         RangeSet expectedRanges = scenario.ownerC.getView().getTokenMap().getTargetRanges(scenario.ownerA.getId());
         scenario.ownerA.retire();
-        scenario.awaitClaim();
+        scenario.cluster.runUntil("the disk fills", () -> spare.getDisk().getUsedBytes() >= storedBytes);
+        spare.getDisk().setOnReserve(true);
+        scenario.cluster.runUntil("the exclusion", () -> getState(scenario.ownerC, scenario.ownerA) == NodeState.OUT);
         scenario.assertNothingMoves(DELAY.multipliedBy(3));
         assertThat(spare.getMember().state()).isEqualTo(NodeState.JOINING);
 

@@ -25,9 +25,11 @@ class ForwardingStopTest {
         cluster.initialize(6, TokenScheme.GROUPED);
         cluster.awaitSettled();
         List<SimulatedNode> nodes = cluster.getNodes().getActiveNodes();
-        nodes.forEach(node -> node.getDisk().setLatency(Duration.ofMillis(20)));
-        Workload workload = cluster.startWorkload(new WorkloadSettings(4, Duration.ofSeconds(1), List.of(RequestKind.GET)));
-        workload.startMixedRequests(Duration.ofMillis(20), true);
+        nodes.forEach(node -> node.getDisk().setLatency(Duration.ofMillis(5)));
+        Workload workload = cluster.startWorkload(new WorkloadSettings(
+                4,
+                Duration.ofMillis(20),
+                List.of(RequestKind.GET, RequestKind.DELETE, RequestKind.DELETE, RequestKind.SET)));
 
         for (SimulatedNode node : nodes) {
             cluster.runFor(Duration.ofSeconds(2));

@@ -315,7 +315,7 @@ class ForwardingTest extends ProposalFixture {
         List<CompletableFuture<Long>> results =
                 IntStream.range(0, 3).mapToObj(_ -> startIncrement(proposer)).toList();
         runFor(10);
-        proposer.host.pause(Duration.ofMillis(1000));
+        proposer.host.pause(Duration.ofSeconds(1));
         runFor(950);
         accepts.release();
 

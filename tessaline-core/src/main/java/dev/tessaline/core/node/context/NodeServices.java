@@ -155,7 +155,13 @@ public final class NodeServices {
         backup = new BackupService(repair, context.localProcess(), barrier, context.metadata(), replacers);
         healing = new HealingService(
                 new HealingContext(
-                        settings.healing(), environment, context.rpc(), context.localProcess(), membership, peers, context.metadata()),
+                        settings.healing(),
+                        environment,
+                        context.rpc(),
+                        context.localProcess(),
+                        membership,
+                        peers,
+                        context.metadata()),
                 publishedRanges,
                 health);
         proxies = new ProxyService(environment, context.rpc(), context.localProcess(), membership);

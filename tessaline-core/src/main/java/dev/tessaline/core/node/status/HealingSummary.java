@@ -39,7 +39,8 @@ public record HealingSummary(
                 spareCounts,
                 status.outages().stream()
                         // A successor that yields is UP, and its row among the replacements shows it.
-                        .filter(outage -> !outage.member().healing().yielding() || outage.downDuration().isPositive())
+                        .filter(outage -> !outage.member().healing().yielding()
+                                || outage.downDuration().isPositive())
                         .map(outage -> new OutageRow(
                                 outage.member().name(),
                                 outage.downDuration().toSeconds(),
