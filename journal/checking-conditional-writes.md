@@ -70,3 +70,13 @@ Each of the model's rules has a mutation, and so does each departure from it. Al
 before the last fixes: 67 by random seeds, the latest at seed 277, and the others by directed tests. Five entries had gone stale without failing to
 apply: their test had come to pass without the rule, because `DEL` and the jobs no longer reach it or because ballots lead cluster time.
 `ballot-below-request-id` survived for the same reason until the workload sent ids that are ahead.
+
+## Hashes, expiry changes and blocks
+
+The reductions of `KeyHistory` assume one string, so hashes got a second checker instead of more cases in that one. Checking each field as a string would have reused it, but cannot see a block that applies in part.
+`HashHistory` runs a plain search on an immutable specification, and stays fast by limiting its clients instead: about ten overlapping calls, and a new key after four uncertain ones. The simulator and the audit share its command generator.
+
+A history has no cluster time, so most event times are before or after that of every write, and most expiries are never reached. Their outcomes then depend on the order alone. The others branch.
+
+It found no bug in the product. Of five mutations, four fail 2 to 12 of the first 24 seeds with contention. A block that shares its proposal with earlier writes first fails at seed 96.
+A `WATCH` that misses an expiry survived 24 seeds, and keeps its directed test.

@@ -51,7 +51,7 @@ final class BlockingConnection implements Closeable {
             case '+', ':' -> line;
             case '-' -> parseError(line);
             case '$' -> line.equals("-1") ? null : readBulkString(Integer.parseInt(line));
-            case '*' -> readArray(Integer.parseInt(line));
+            case '*' -> line.equals("-1") ? null : readArray(Integer.parseInt(line));
             default -> throw new IllegalStateException("expected a RESP2 reply, got " + type + line);
         };
     }

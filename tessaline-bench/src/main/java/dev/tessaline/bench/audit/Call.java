@@ -35,7 +35,8 @@ record Call(
     /** The ERR of a report below a floor that wrong clocks have put ahead. */
     static final String WRONG_FLOOR = "WRONG_FLOOR";
 
-    private static final Set<String> REFUSALS = Set.of("NOQUORUM", "OVERLOADED", "NOTREADY");
+    static final Set<String> REFUSALS = Set.of("NOQUORUM", "OVERLOADED", "NOTREADY");
+    static final Set<String> UNCERTAIN_RESULTS = Set.of("UNCERTAIN", DISCONNECTED);
 
     /** Refusals of release 0.3.0, after which stock clients resend a command and so reorder writes. */
     private static final Set<String> RESENT_REFUSALS = Set.of("TRYAGAIN", "CLUSTERDOWN");
@@ -64,7 +65,7 @@ record Call(
     }
 
     boolean isUncertain() {
-        return result.equals("UNCERTAIN") || result.equals(DISCONNECTED);
+        return UNCERTAIN_RESULTS.contains(result);
     }
 
     boolean isRead() {

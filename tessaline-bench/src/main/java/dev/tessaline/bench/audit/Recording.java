@@ -23,6 +23,7 @@ final class Recording {
     private final AtomicLong lastId = new AtomicLong();
     private final List<Call> calls = new ArrayList<>();
     private final List<String> violations = new ArrayList<>();
+    private final HashKeys hashKeys = new HashKeys(() -> getTimeMicros() / 1000);
     private volatile boolean conditionalWrites;
     private volatile Predicate<Call> permittedFloorErrors = _ -> false;
 
@@ -47,6 +48,10 @@ final class Recording {
     /** Returns Unix time from a monotonic clock. */
     long getTimeMicros() {
         return originMicros + (System.nanoTime() - originNanos) / 1000;
+    }
+
+    HashKeys getHashKeys() {
+        return hashKeys;
     }
 
     long createId() {

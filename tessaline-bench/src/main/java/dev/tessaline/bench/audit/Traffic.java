@@ -1,6 +1,7 @@
 package dev.tessaline.bench.audit;
 
 import dev.tessaline.bench.cluster.Polling;
+import dev.tessaline.checker.hash.RandomHashCommands;
 import dev.tessaline.core.ring.NodeAddress;
 import java.io.IOException;
 import java.time.Duration;
@@ -18,6 +19,8 @@ import java.util.stream.IntStream;
 /** A group of client threads that move between random nodes. Confined to the controlling thread. */
 final class Traffic {
     private static final int PIPELINES_PER_CONNECTION = 100;
+    private static final int HASH_CLIENT_COUNT = 6;
+    private static final Duration MAX_HASH_DELAY = Duration.ofMillis(40);
     private static final int KEYS_PER_BATCH = 200;
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
     private static final Duration MAX_RACE_DELAY = Duration.ofMillis(4);
@@ -71,6 +74,9 @@ final class Traffic {
     void startConditionalClients(ConditionalMix mix) {
         startClients(
                 16, Duration.ofMillis(25), () -> recording.hasConditionalWrites() ? mix.createPipeline() : List.of());
+        for (int index = 0; index < HASH_CLIENT_COUNT; index++) {
+            startThread(this::runHashSession);
+        }
     }
 
     void startClients(int clientCount, Duration delay, Supplier<List<DataCommand>> source) {
@@ -104,7 +110,7 @@ final class Traffic {
         }
     }
 
-    /** Repeats the reports of the {@link RacedKeys}, then reads every key that a command in {@code source} tried to write. */
+    /** Repeats the reports of the {@link RacedKeys}, then reads every key that a command in {@code source} tried to write, and the hash keys of this recording. */
     void readBackKeys(Recording source) throws IOException, InterruptedException {
         RacedKeys.repeatHeldReports(this, source);
         List<String> keys = source.getCalls().stream()
@@ -114,6 +120,15 @@ final class Traffic {
                 .toList();
         recording.logEvent("read back %d keys".formatted(keys.size()));
         readKeys(keys);
+        for (HashKeys.HashKey key : recording.getHashKeys().getKeys()) {
+            Polling.waitUntil("key %s is read".formatted(key.name()), BATCH_TIMEOUT, () -> {
+                try (HashClient client = new HashClient(recording, chooseAddress())) {
+                    return client.runPipeline(key, RandomHashCommands.createReads());
+                } catch (IOException _) {
+                    return false;
+                }
+            });
+        }
     }
 
     void readKeys(List<String> keys) throws IOException, InterruptedException {
@@ -143,6 +158,17 @@ final class Traffic {
                 writtenBytes < EVICTION_BYTES;
                 writtenBytes += (long) keys.size() * FILLER_VALUE_BYTES) {
             runBatches(keys, key -> DataCommand.createSet(Map.of(key, CommandMix.createValue(FILLER_VALUE_BYTES))));
+        }
+    }
+
+    private void runHashSession(NodeAddress address) throws IOException, InterruptedException {
+        try (HashClient client = new HashClient(recording, address)) {
+            for (int count = 0; count < PIPELINES_PER_CONNECTION && !stopping; count++) {
+                if (recording.hasConditionalWrites()) {
+                    client.runRandomPipeline();
+                }
+                Thread.sleep(ThreadLocalRandom.current().nextLong(MAX_HASH_DELAY.toMillis()));
+            }
         }
     }
 

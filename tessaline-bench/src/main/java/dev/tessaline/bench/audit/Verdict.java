@@ -21,6 +21,9 @@ final class Verdict {
     /** RESETEVENTTIME lowers no floor that is closer to cluster time. */
     private static final long MIN_WRONG_FLOOR_LEAD_MILLIS = 4000;
 
+    /** How far the time of a SET may be ahead of cluster time. */
+    private static final long MAX_WRITE_LEAD_MILLIS = 2500;
+
     /** Returns a description of the violation in the calls of one key. */
     private interface Check extends Function<List<Call>, Optional<String>> {}
 
@@ -64,6 +67,7 @@ final class Verdict {
         violations.stream()
                 .limit(MAX_PRINTED_VIOLATIONS)
                 .forEach(violation -> recording.addViolation(violation.description()));
+        checkHashKeys(recording, maxSkewMillis);
 
         Map<Enum<?>, Integer> mutatedCounts = new HashMap<>();
         for (HistoryMutation mutation : HistoryMutation.values()) {
@@ -91,6 +95,27 @@ final class Verdict {
             counts.computeIfAbsent(describeCommand(call), _ -> new TreeMap<>()).merge(call.result(), 1L, Long::sum);
         }
         return counts;
+    }
+
+    private static void checkHashKeys(Recording recording, long maxSkewMillis) {
+        HashKeys hashKeys = recording.getHashKeys();
+        hashKeys.getResultCounts()
+                .forEach((command, results) -> System.out.printf("hash %-14s %s%n", command, results));
+        if (2 * maxSkewMillis < MIN_WRONG_FLOOR_LEAD_MILLIS
+                && hashKeys.getResultCounts().values().stream()
+                        .anyMatch(results -> results.containsKey(Call.WRONG_FLOOR))) {
+            recording.addViolation("a report of a hash key was refused although its floor is correct");
+        }
+        List<String> violations = hashKeys.getKeys().parallelStream()
+                .flatMap(key -> Stream.of(key.history().checkLinearizability(maxSkewMillis + MAX_WRITE_LEAD_MILLIS))
+                        .filter(verdict -> !verdict.isLinearizable())
+                        .map(verdict ->
+                                "key %s is %s: %s".formatted(key.name(), verdict.kind(), verdict.description())))
+                .toList();
+        System.out.printf(
+                "%d of %d hash keys have no legal order%n",
+                violations.size(), hashKeys.getKeys().size());
+        violations.stream().limit(MAX_PRINTED_VIOLATIONS).forEach(recording::addViolation);
     }
 
     private static void rejectCalls(Recording recording, String reason, Predicate<Call> isRejected) {

@@ -54,6 +54,7 @@ class ConditionalAuditIT {
 
         assertThat(recording.getViolations()).isEmpty();
         assertThat(recording.getCalls()).anyMatch(call -> call.result().equals(Call.DISCONNECTED));
+        assertThat(recording.getHashKeys().getResultCounts().get("HGETALL")).containsKey(Call.OK);
         assertThat(ReplyMutation.values()).allMatch(mutation -> mutatedCounts.getOrDefault(mutation, 0) > 0);
     }
 

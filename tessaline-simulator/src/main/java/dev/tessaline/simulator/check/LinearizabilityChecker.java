@@ -6,6 +6,7 @@ import dev.tessaline.checker.InitialState;
 import dev.tessaline.checker.Violation;
 import dev.tessaline.checker.conditional.KeyHistory;
 import dev.tessaline.checker.conditional.Verdict;
+import dev.tessaline.checker.hash.HashHistory;
 import dev.tessaline.core.store.Key;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -17,6 +18,7 @@ public final class LinearizabilityChecker {
     private final Map<Key, RegisterHistory> histories = new LinkedHashMap<>();
 
     private final Map<Key, KeyHistory> commandHistories = new LinkedHashMap<>();
+    private final Map<Key, HashHistory> hashHistories = new LinkedHashMap<>();
 
     private record RegisterHistory(HistoryChecker checker, History events) {}
 
@@ -38,6 +40,13 @@ public final class LinearizabilityChecker {
         return commandHistories.computeIfAbsent(key, _ -> new KeyHistory());
     }
 
+    /** Like {@link #getCommandHistory}. {@code maxWriteTimeMillis} bounds the cluster time of every write so far. */
+    public HashHistory createHashHistory(Key key, LongSupplier maxWriteTimeMillis) {
+        var history = new HashHistory(maxWriteTimeMillis);
+        hashHistories.put(key, history);
+        return history;
+    }
+
     /** Throws if the history of {@code key} so far has a violation. */
     public void checkKey(Key key) {
         RegisterHistory history = histories.get(key);
@@ -56,15 +65,17 @@ public final class LinearizabilityChecker {
             checkKey(key);
         });
         histories.clear();
-        commandHistories.forEach((key, history) -> {
-            Verdict verdict = history.checkLinearizability();
-            if (!verdict.isLinearizable()) {
-                throw new CheckFailure(
-                        Check.P6_LINEARIZABILITY,
-                        "key %s is %s: %s".formatted(key, verdict.kind(), verdict.description()));
-            }
-        });
+        commandHistories.forEach((key, history) -> checkVerdict(key, history.checkLinearizability()));
         commandHistories.clear();
+        hashHistories.forEach((key, history) -> checkVerdict(key, history.checkLinearizability(0)));
+        hashHistories.clear();
+    }
+
+    private static void checkVerdict(Key key, Verdict verdict) {
+        if (!verdict.isLinearizable()) {
+            throw new CheckFailure(
+                    Check.P6_LINEARIZABILITY, "key %s is %s: %s".formatted(key, verdict.kind(), verdict.description()));
+        }
     }
 
     private static Check getBrokenPromise(Violation.Kind kind) {

@@ -22,7 +22,7 @@ public final class Call {
     private int valueId;
     private BooleanSupplier mayErrorFollowEffect = () -> false;
     private String description = "a call";
-    private final Map<String, KeyReply> repliesByError = new HashMap<>();
+    private final Map<String, Runnable> handlersByError = new HashMap<>();
     private KeyReply reply = new KeyReply.Acknowledgement();
 
     Call(int valueId) {
@@ -61,9 +61,9 @@ public final class Call {
         return failure;
     }
 
-    /** Makes the error {@code message} count as a success with {@code errorReply}, because it depends on the key's state. */
-    void acceptError(String message, KeyReply errorReply) {
-        repliesByError.put(message, errorReply);
+    /** Makes the error {@code message} count as a success that {@code handler} records, because it depends on the key's state. */
+    void acceptError(@Nullable String message, Runnable handler) {
+        handlersByError.put(message, handler);
     }
 
     /** Lets the call take effect before its reply although that is ERR, if {@code condition} holds then. */
@@ -72,9 +72,9 @@ public final class Call {
     }
 
     void completeWithFailure(RequestException cause) {
-        KeyReply errorReply = repliesByError.get(cause.getMessage());
-        if (errorReply != null) {
-            reply = errorReply;
+        Runnable handler = handlersByError.get(cause.getMessage());
+        if (handler != null) {
+            handler.run();
             complete(Outcome.OK);
             return;
         }

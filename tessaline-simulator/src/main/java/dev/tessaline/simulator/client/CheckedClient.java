@@ -28,6 +28,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +84,11 @@ public final class CheckedClient {
     /** Returns a client of {@code key}, which no other method of this class may use. */
     public MixedKeyClient createMixedKeyClient(Key key, MixedKeyClient.Settings settings) {
         return new MixedKeyClient(key, settings, histories.getCommandHistory(key), monitor, connections);
+    }
+
+    /** Like {@link #createMixedKeyClient}, with the same bound {@code maxWriteTimeMillis}. */
+    HashKeyClient createHashKeyClient(Key key, LongSupplier maxWriteTimeMillis) {
+        return new HashKeyClient(key, histories.createHashHistory(key, maxWriteTimeMillis), connections);
     }
 
     public ReportClient getReportClient() {

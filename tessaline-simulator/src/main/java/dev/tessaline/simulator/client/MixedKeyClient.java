@@ -320,7 +320,7 @@ public final class MixedKeyClient {
 
         private void sendUpdate(Call call, KeyUpdate update, Function<UpdateResult, KeyReply> toReply) {
             ReplicaMonitor.Request request = beginMonitoring();
-            call.acceptError(NOT_AN_INTEGER, new KeyReply.NotAnInteger());
+            call.acceptError(NOT_AN_INTEGER, () -> call.setReply(new KeyReply.NotAnInteger()));
             connections.<UpdateRequest.Reply>sendRequest(
                     connection,
                     call,

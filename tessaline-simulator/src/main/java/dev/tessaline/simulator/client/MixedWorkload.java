@@ -3,6 +3,8 @@ package dev.tessaline.simulator.client;
 import dev.tessaline.checker.Outcome;
 import dev.tessaline.checker.conditional.KeyCommand;
 import dev.tessaline.checker.conditional.KeyReply;
+import dev.tessaline.checker.hash.HashCommand;
+import dev.tessaline.checker.hash.RandomHashCommands;
 import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.store.Key;
@@ -27,10 +29,12 @@ import java.util.random.RandomGenerator;
 /**
  * Mixes conditional commands, blind writes and reports on the same keys. A burst sends several pipelines for one key
  * through random members. Each key has a random subset of the commands, so that some are pure counters or locks. Keys
- * are replaced from time to time, because each uncertain write can explain away one later fault of its key.
+ * are replaced from time to time, because each uncertain write can explain away one later fault of its key. Further keys get
+ * hash commands, changes of their expiry, and MULTI blocks.
  */
 final class MixedWorkload {
     private static final int KEY_COUNT = 6;
+    private static final int HASH_KEY_COUNT = 2;
     private static final int MAX_CALLS_PER_KEY = 150;
 
     /** With over a hundred overlapping calls, the search for a linearization sometimes ends undecided. */
@@ -46,6 +50,8 @@ final class MixedWorkload {
     private static final List<Long> INCREMENTS = List.of(1L, 1000L, 1_000_000L);
     private static final Set<Command> UNCONDITIONAL_COMMANDS = Set.of(Command.SET, Command.SETNEWER);
     private static final Set<String> COMMANDS_OF_LEVEL_4 = Set.of("GET", "SCAN", "SET", "DEL", "SETNEWER");
+    private static final Set<String> READS = Set.of("GET", "HGETALL", "PEXPIRETIME");
+    private static final Set<String> BLIND_WRITES = Set.of("SET", "SETNEWER");
     private static final Duration MAX_BURST_DURATION = Duration.ofMillis(128);
     private static final Duration MAX_RESEND_DELAY = Duration.ofSeconds(4);
     private static final Duration MAX_WATCH_DURATION = Duration.ofSeconds(32);
@@ -58,6 +64,8 @@ final class MixedWorkload {
     private final RandomGenerator random;
     private final List<MixedKey> activeKeys = new ArrayList<>();
     private final List<MixedKeyClient> allClients = new ArrayList<>();
+    private final List<HashKey> activeHashKeys = new ArrayList<>();
+    private final List<HashKeyClient> hashClients = new ArrayList<>();
     private final Map<String, Long> counts = new TreeMap<>();
 
     private enum Command {
@@ -88,19 +96,34 @@ final class MixedWorkload {
         while (activeKeys.size() < KEY_COUNT) {
             activeKeys.add(new MixedKey());
         }
+        while (activeHashKeys.size() < HASH_KEY_COUNT) {
+            activeHashKeys.add(new HashKey());
+        }
     }
 
     List<MixedKeyClient> getClients() {
         return allClients;
     }
 
+    List<HashKeyClient> getHashClients() {
+        return hashClients;
+    }
+
     Map<String, Long> getCounts() {
+        counts.put(
+                "mixed EXEC (watched) applied",
+                hashClients.stream()
+                        .mapToLong(HashKeyClient::getAppliedWatchedBlockCount)
+                        .sum());
         return counts;
     }
 
     void sendPeriodicBurst(Duration meanInterval) {
         if (!workload.isStopped()) {
             sendBurst(random.nextInt(1 + random.nextInt(KEY_COUNT)));
+            if (random.nextBoolean()) {
+                sendHashBurst(random.nextInt(HASH_KEY_COUNT));
+            }
             simulation
                     .getScheduler()
                     .schedule(
@@ -109,11 +132,15 @@ final class MixedWorkload {
         }
     }
 
-    /** Sends a burst for one key that satisfies {@code filter}, if there is one. */
+    /** Sends a burst for one string key that satisfies {@code filter}, if there is one, and likewise for a random hash key. */
     void sendBurstForAnyKey(Predicate<Key> filter) {
+        int hashIndex = random.nextInt(HASH_KEY_COUNT);
+        if (filter.test(activeHashKeys.get(hashIndex).key)) {
+            sendHashBurst(hashIndex);
+        }
         int firstIndex = random.nextInt(KEY_COUNT);
         for (int index = firstIndex; index < firstIndex + KEY_COUNT; index++) {
-            if (filter.test(activeKeys.get(index % KEY_COUNT).keyClient.getKey())) {
+            if (filter.test(activeKeys.get(index % KEY_COUNT).key)) {
                 sendBurst(index % KEY_COUNT);
                 return;
             }
@@ -124,8 +151,19 @@ final class MixedWorkload {
         if (activeKeys.get(keyIndex).callCount > MAX_CALLS_PER_KEY) {
             activeKeys.set(keyIndex, new MixedKey());
         }
+        schedulePipelines(activeKeys.get(keyIndex)::sendPipeline);
+    }
+
+    private void sendHashBurst(int keyIndex) {
+        if (activeHashKeys.get(keyIndex).keyClient.getHistory().isFull()) {
+            activeHashKeys.set(keyIndex, new HashKey());
+        }
+        schedulePipelines(activeHashKeys.get(keyIndex)::sendPipeline);
+    }
+
+    private void schedulePipelines(Consumer<SimulatedNode> sendPipeline) {
         for (int count = 1 + random.nextInt(MAX_PIPELINE_COUNT); count > 0; count--) {
-            runOnRandomMember(MAX_BURST_DURATION, activeKeys.get(keyIndex)::sendPipeline);
+            runOnRandomMember(MAX_BURST_DURATION, sendPipeline);
         }
     }
 
@@ -150,22 +188,15 @@ final class MixedWorkload {
         return elements.get(random.nextInt(elements.size()));
     }
 
-    private final class MixedKey {
+    private final class MixedKey extends TrackedKey {
         private final List<Command> commands = new ArrayList<>(List.of(Command.GET));
         private final boolean hasExpiries = random.nextInt(4) == 0;
         private final boolean hasReports = random.nextInt(3) == 0;
         private final boolean hasEarlyReports = random.nextBoolean();
         private final MixedKeyClient keyClient;
-        private int callCount;
-        private int openCallCount;
-
-        /** The conditional writes of each coordinator that are in progress, and when the last one ended UNCERTAIN. */
-        private final IdentityHashMap<SimulatedNode, Integer> openConditionalCounts = new IdentityHashMap<>();
-
-        private final IdentityHashMap<SimulatedNode, Long> lastUncertainNanos = new IdentityHashMap<>();
 
         MixedKey() {
-
+            super("mixed-" + allClients.size());
             Set<Command> allowed =
                     EnumSet.range(Command.GET, hasReports ? Command.RESETEVENTTIME : Command.IDENTIFIED_WRITE);
             double probability = drawElement(List.of(0.15, 0.4, 1.0));
@@ -178,7 +209,7 @@ final class MixedWorkload {
                 commands.add(random.nextBoolean() ? Command.SET : Command.DEL);
             }
             keyClient = client.createMixedKeyClient(
-                    Key.of("mixed-" + allClients.size()),
+                    key,
                     new MixedKeyClient.Settings(
                             hasReports, correctClusterTime, MixedWorkload.this::getMaxWriteTimeMillis));
             allClients.add(keyClient);
@@ -283,18 +314,67 @@ final class MixedWorkload {
                 runOnRandomMember(MAX_RESEND_DELAY, node -> sendAttempt(name, write, node, remainingCount - 1));
             }
         }
+    }
+
+    private final class HashKey extends TrackedKey {
+        private final RandomHashCommands commands = new RandomHashCommands(random, simulation::getTrueTimeMillis);
+        private final HashKeyClient keyClient;
+
+        HashKey() {
+            super("hash-" + hashClients.size());
+            keyClient = client.createHashKeyClient(key, MixedWorkload.this::getMaxWriteTimeMillis);
+            hashClients.add(keyClient);
+        }
+
+        void sendPipeline(SimulatedNode coordinator) {
+            sendCommands(coordinator, commands.createPipeline());
+        }
+
+        private void sendCommands(SimulatedNode coordinator, List<HashCommand> pipeline) {
+            if (!keyClient.getHistory().hasCapacity() || !Connections.canPropose(coordinator)) {
+                return;
+            }
+            List<Call> calls = keyClient.startPipeline(coordinator, pipeline);
+            for (int index = 0; index < calls.size(); index++) {
+                trackCall(pipeline.get(index).getName(), coordinator, calls.get(index), () -> false);
+            }
+            if (pipeline.getLast() instanceof HashCommand.Watch(int watchId)) {
+                calls.getLast().addListener(() -> {
+                    if (calls.getLast().isSuccessful()) {
+                        runOnRandomMember(
+                                random.nextInt(4) == 0 ? MAX_WATCH_DURATION : MAX_BURST_DURATION,
+                                node -> sendCommands(node, List.of(commands.createBlock(watchId))));
+                    }
+                });
+            }
+        }
+    }
+
+    /** Counts the calls of a key, and tells the workload which of their failures are allowed. */
+    private abstract class TrackedKey {
+        final Key key;
+        int callCount;
+        int openCallCount;
+
+        /** The conditional writes of each coordinator that are in progress, and when the last one ended UNCERTAIN. */
+        private final IdentityHashMap<SimulatedNode, Integer> openConditionalCounts = new IdentityHashMap<>();
+
+        private final IdentityHashMap<SimulatedNode, Long> lastUncertainNanos = new IdentityHashMap<>();
+
+        TrackedKey(String name) {
+            key = Key.of(name);
+        }
 
         /**
          * A blind write can hide whether a proposal took effect, which then ends as UNCERTAIN without a fault. That is
          * allowed only long before the deadline, and only if {@code mayBeHidden}: for a write with a request id, and for a
          * conditional one that overlaps other calls on a key with reports. A read of its batch may get NOQUORUM.
          */
-        private void trackCall(String name, SimulatedNode coordinator, Call call, BooleanSupplier mayBeHidden) {
+        final void trackCall(String name, SimulatedNode coordinator, Call call, BooleanSupplier mayBeHidden) {
             openCallCount++;
             callCount++;
             call.setDescription("%s of %s from %s"
-                    .formatted(
-                            name, keyClient.getKey(), simulation.getScheduler().getTime()));
+                    .formatted(name, key, simulation.getScheduler().getTime()));
             long earlyReplyLimitNanos = simulation.getScheduler().getTimeNanos()
                     + nodes.getSettings()
                                     .protocol()
@@ -303,8 +383,7 @@ final class MixedWorkload {
                                     .toNanos()
                             / 2;
             boolean needsUpgrade = !Connections.canPropose(coordinator) && !COMMANDS_OF_LEVEL_4.contains(name);
-            int conditionalCount =
-                    name.equals("GET") || name.equals("SCAN") || name.equals("SET") || name.equals("SETNEWER") ? 0 : 1;
+            int conditionalCount = READS.contains(name) || name.equals("SCAN") || BLIND_WRITES.contains(name) ? 0 : 1;
             openConditionalCounts.merge(coordinator, conditionalCount, Integer::sum);
             call.addListener(() -> {
                 openCallCount--;
@@ -315,14 +394,13 @@ final class MixedWorkload {
                 }
                 counts.merge("mixed %s %s".formatted(name, call.getOutcome()), 1L, Long::sum);
             });
-            boolean blind = name.equals("SET") || name.equals("SETNEWER");
-            workload.trackCall(coordinator, call, blind ? List.of() : List.of(keyClient.getKey()), () -> {
+            workload.trackCall(coordinator, call, BLIND_WRITES.contains(name) ? List.of() : List.of(key), () -> {
                 RequestException failure = call.getFailure();
                 if (needsUpgrade && failure != null && failure.getKind() == RequestException.Kind.ERR) {
                     return true;
                 }
                 long nowNanos = simulation.getScheduler().getTimeNanos();
-                boolean sharesFailure = name.equals("GET")
+                boolean sharesFailure = READS.contains(name)
                         && (openConditionalCounts.getOrDefault(coordinator, 0) > 0
                                 || lastUncertainNanos.getOrDefault(coordinator, -1L) == nowNanos);
                 return failure != null

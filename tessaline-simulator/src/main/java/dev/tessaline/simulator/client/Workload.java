@@ -118,6 +118,10 @@ public final class Workload {
         return mixedWorkload == null ? List.of() : mixedWorkload.getClients();
     }
 
+    public List<HashKeyClient> getHashKeyClients() {
+        return mixedWorkload == null ? List.of() : mixedWorkload.getHashClients();
+    }
+
     /** Returns the number of calls on mixed keys, by command and outcome. */
     public Map<String, Long> getMixedCallCounts() {
         return mixedWorkload == null ? Map.of() : mixedWorkload.getCounts();

@@ -1,5 +1,6 @@
 package dev.tessaline.simulator.cluster;
 
+import dev.tessaline.checker.hash.RandomHashCommands;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.node.admin.NodeAdmin;
 import dev.tessaline.core.node.context.AdminException;
@@ -19,6 +20,7 @@ import dev.tessaline.simulator.check.LostStoreChecker;
 import dev.tessaline.simulator.check.ProcessIdentityChecker;
 import dev.tessaline.simulator.client.Call;
 import dev.tessaline.simulator.client.CheckedClient;
+import dev.tessaline.simulator.client.HashKeyClient;
 import dev.tessaline.simulator.client.MixedKeyClient;
 import dev.tessaline.simulator.client.Workload;
 import dev.tessaline.simulator.client.WorkloadSettings;
@@ -236,6 +238,7 @@ public final class SimulatedCluster {
         }
         for (Workload workload : workloads) {
             workload.getMixedKeyClients().forEach(keyClient -> verifyMixedKey(keyClient, members));
+            workload.getHashKeyClients().forEach(keyClient -> verifyHashKey(keyClient, members));
         }
         client.finishHistories();
     }
@@ -249,6 +252,16 @@ public final class SimulatedCluster {
         if (!awaitReply(call).isSuccessful()) {
             throw new CheckFailure(
                     Check.AVAILABILITY, "%s failed a proposal for key %s".formatted(coordinator, keyClient.getKey()));
+        }
+    }
+
+    private void verifyHashKey(HashKeyClient keyClient, List<SimulatedNode> members) {
+        SimulatedNode coordinator = members.get(Math.floorMod(keyClient.getKey().getToken(), members.size()));
+        for (Call call : keyClient.startPipeline(coordinator, RandomHashCommands.createReads())) {
+            if (!awaitReply(call).isSuccessful()) {
+                throw new CheckFailure(
+                        Check.AVAILABILITY, "%s failed a read of key %s".formatted(coordinator, keyClient.getKey()));
+            }
         }
     }
 
