@@ -45,5 +45,7 @@ An open block is limited to 64 KiB instead of being counted in the client buffer
 
 `RedisDifferentialIT` compares 16,000 random commands on strings and hashes, and 600 random blocks, with redis-server 7.0.
 `HashUpdatesTest` checks `HSETNEWER` against a model that forgets nothing. `HashRecordTest` runs a hash among blind
-writes and jobs in the simulator, and `SharedHashIT` among concurrent clients while a node is killed. The simulator's
-random fault schedules have no hash commands yet.
+writes and jobs in the simulator, and `SharedHashIT` among concurrent clients while a node is killed. `FrameworksIT` needed no change of the product.
+
+Each read of a block first returned the whole record, so two `HGET`s of a hash above 64 KiB exceeded the limit on results. Reads now return only the fields that they name.
+Sharing equal results would have been simpler, but fails as soon as a write lies between two reads.

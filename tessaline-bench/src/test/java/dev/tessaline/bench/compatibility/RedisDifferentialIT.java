@@ -174,6 +174,29 @@ class RedisDifferentialIT {
         compareReplies(protocolVersion, Stream.generate(pipelines).limit(100).toList());
     }
 
+    @Test
+    void blockReadsFieldsOfALargeHash() throws IOException {
+        String value = "v".repeat(50_000);
+        compareReplies(
+                2,
+                List.of(
+                        "DEL large\r\nHSET large small 1 first " + value,
+                        "HSET large second " + value,
+                        String.join(
+                                "\r\n",
+                                "MULTI",
+                                "HGET large small",
+                                "HINCRBY large small 1",
+                                "HMGET large small absent",
+                                "HEXISTS large absent",
+                                "HSTRLEN large first",
+                                "TTL large",
+                                "TYPE large",
+                                "EXISTS large",
+                                "HLEN large",
+                                "EXEC")));
+    }
+
     /** The expected digits are those of x86, on which a long double has 64 significant bits. */
     @Test
     @EnabledOnOs(architectures = "amd64")

@@ -58,7 +58,8 @@ public enum KeyUpdateCodec implements UpdateCodec {
             new Format<>(IncrementField.class, IncrementField::decode),
             new Format<>(IncrementFieldByFloat.class, IncrementFieldByFloat::decode),
             new Format<>(ReadKey.class, ReadKey::decode),
-            new Format<>(Transaction.class, Transaction::decode));
+            new Format<>(Transaction.class, Transaction::decode),
+            new Format<>(ReadFields.class, ReadFields::decode));
 
     private record Format<T extends KeyUpdate & Encodable>(Class<T> type, Function<WireReader, T> decoder) {}
 

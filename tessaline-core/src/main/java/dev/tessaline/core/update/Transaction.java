@@ -63,8 +63,7 @@ public record Transaction(@Nullable Revision watchedRevision, List<KeyUpdate> up
             largestResultBytes = Math.max(largestResultBytes, results.size() - previousSize);
             if (results.size() - largestResultBytes > MAX_FURTHER_RESULT_BYTES) {
                 return UpdateResult.ofError(
-                        ("the results of a block, apart from the largest, must have at most %d bytes, and a read counts as the"
-                                        + " whole value; no command of this block was applied")
+                        "the results of a block, apart from the largest, must have at most %d bytes; no command of this block was applied"
                                 .formatted(MAX_FURTHER_RESULT_BYTES));
             }
             KeyState newState = result.newState();

@@ -5,6 +5,8 @@ import dev.tessaline.core.store.HashFields.Field;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.resp.connection.KeyCommand;
+import dev.tessaline.server.resp.connection.PartialReadFormat;
+import dev.tessaline.server.resp.connection.ReplyFormat;
 import dev.tessaline.server.resp.connection.Request;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
@@ -31,7 +33,7 @@ final class HashReadCommands {
                 defineRead("hkeys", 2, _ -> hash -> formatEach(hash.getFields(), Field::name)),
                 defineRead("hvals", 2, _ -> hash -> formatEach(hash.getFields(), Field::value)),
                 defineRead("hgetall", 2, _ -> hash -> formatPairs(Reply.AggregateType.MAP, hash.getFields())),
-                defineRead("hmget", -3, HashReadCommands::parseMultipleGet),
+                KeyCommand.defineRead("hmget", -3, HashReadCommands::parseMultipleGet),
                 defineRead("hscan", -3, HashReadCommands::parseScan),
                 defineRead("hrandfield", -2, HashReadCommands::parseRandomField));
     }
@@ -56,23 +58,25 @@ final class HashReadCommands {
     /** A key without a value counts as an empty hash. */
     private static KeyCommand defineRead(
             String name, int arity, Function<Request, Function<HashFields, Reply>> parser) {
-        return KeyCommand.defineRead(name, arity, request -> {
-            Function<HashFields, Reply> format = parser.apply(request);
-            return (read, _) -> read.getRecord().isString()
-                    ? Reply.WRONG_TYPE
-                    : limitSize(format.apply(readHash(read.getRecord())));
-        });
+        return KeyCommand.defineRead(name, arity, request -> createFormat(parser.apply(request)));
+    }
+
+    private static ReplyFormat createFormat(Function<HashFields, Reply> format) {
+        return (read, _) ->
+                read.getRecord().isString() ? Reply.WRONG_TYPE : limitSize(format.apply(readHash(read.getRecord())));
     }
 
     private static KeyCommand defineFieldRead(String name, Function<byte @Nullable [], Reply> format) {
-        return defineRead(name, 3, request -> {
+        return KeyCommand.defineRead(name, 3, request -> {
             byte[] fieldName = request.getBytes(2);
-            return hash -> format.apply(hash.findValue(fieldName));
+            return new PartialReadFormat(
+                    List.of(fieldName), createFormat(hash -> format.apply(hash.findValue(fieldName))));
         });
     }
 
+    /** The value of a partial read is empty if it has found no field. */
     private static HashFields readHash(RecordBuffer record) {
-        return record.hasValue()
+        return record.getValueLength() > 0
                 ? HashFields.fromBytes(record.getValueBytes(), record.getValueLength())
                 : new HashFields(HashFields.NO_TIME);
     }
@@ -85,11 +89,13 @@ final class HashReadCommands {
                         .formatted(VersionedValue.MAX_VALUE_BYTES));
     }
 
-    private static Function<HashFields, Reply> parseMultipleGet(Request request) {
+    private static ReplyFormat parseMultipleGet(Request request) {
         List<byte[]> names = parseNames(request);
-        return hash -> Reply.ofArray(names.stream()
-                .map(name -> Reply.ofNullable(hash.findValue(name)))
-                .toList());
+        return new PartialReadFormat(
+                names,
+                createFormat(hash -> Reply.ofArray(names.stream()
+                        .map(name -> Reply.ofNullable(hash.findValue(name)))
+                        .toList())));
     }
 
     /** The first page has all fields, as it has in Redis for a small hash. */

@@ -9,6 +9,7 @@ import dev.tessaline.server.resp.connection.Command.KeyLayout;
 import dev.tessaline.server.resp.connection.KeyCommand;
 import dev.tessaline.server.resp.connection.KeyCommand.Aggregation;
 import dev.tessaline.server.resp.connection.KeyCommand.Effect;
+import dev.tessaline.server.resp.connection.PartialReadFormat;
 import dev.tessaline.server.resp.connection.ReplyFormat;
 import dev.tessaline.server.resp.connection.Request;
 import dev.tessaline.server.resp.protocol.Reply;
@@ -33,20 +34,26 @@ final class ReadCommands {
                                 : Reply.ofInteger(Math.max(0, read.getRecord().getValueLength()))),
                 KeyCommand.defineRead("getrange", 4, ReadCommands::parseRange),
                 KeyCommand.defineRead("substr", 4, ReadCommands::parseRange),
-                defineRead("type", (read, _) -> formatType(read.getRecord())),
-                defineRead("ttl", (read, _) -> formatTimeToLive(read, 1000)),
-                defineRead("pttl", (read, _) -> formatTimeToLive(read, 1)),
-                defineRead("expiretime", (read, _) -> formatExpiry(read.getRecord(), 0, 1000)),
-                defineRead("pexpiretime", (read, _) -> formatExpiry(read.getRecord(), 0, 1)),
+                defineHeaderRead("type", (read, _) -> formatType(read.getRecord())),
+                defineHeaderRead("ttl", (read, _) -> formatTimeToLive(read, 1000)),
+                defineHeaderRead("pttl", (read, _) -> formatTimeToLive(read, 1)),
+                defineHeaderRead("expiretime", (read, _) -> formatExpiry(read.getRecord(), 0, 1000)),
+                defineHeaderRead("pexpiretime", (read, _) -> formatExpiry(read.getRecord(), 0, 1)),
                 defineMultiKeyRead("mget", Aggregation.VALUES, (read, _) -> Reply.ofValue(read.getRecord())),
                 defineMultiKeyRead(
                         "exists",
                         Aggregation.SUM,
-                        (read, _) -> Reply.ofInteger(read.getRecord().hasValue() ? 1 : 0)));
+                        new PartialReadFormat(
+                                List.of(),
+                                (read, _) -> Reply.ofInteger(read.getRecord().hasValue() ? 1 : 0))));
     }
 
     private static KeyCommand defineRead(String name, ReplyFormat format) {
         return new KeyCommand(name, 2, Effect.READ, createParser(format));
+    }
+
+    private static KeyCommand defineHeaderRead(String name, ReplyFormat format) {
+        return defineRead(name, new PartialReadFormat(List.of(), format));
     }
 
     private static KeyCommand defineMultiKeyRead(String name, Aggregation aggregation, ReplyFormat format) {

@@ -14,6 +14,7 @@ import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.TimeBounds;
+import dev.tessaline.core.update.ReadFields;
 import dev.tessaline.core.update.ReadKey;
 import dev.tessaline.core.update.Transaction;
 import dev.tessaline.core.wire.WireReader;
@@ -208,7 +209,8 @@ public final class TransactionCommands {
             throw refuseInBlock(definition.name());
         }
         KeyUpdate update = switch (operation.getKind()) {
-            case GET -> ReadKey.RECORD;
+            case GET ->
+                format instanceof PartialReadFormat partial ? new ReadFields(partial.fieldNames()) : ReadKey.RECORD;
             case SET ->
                 new ConditionalSet(operation.getRecord().toValue(), Condition.ALWAYS, operation.getExpiry(), false);
             case DELETE -> Delete.UNCONDITIONAL;
@@ -242,7 +244,7 @@ public final class TransactionCommands {
         }
         var operation = new MultiKeyOperation();
         operation.setUpdateResult(result);
-        if (update == ReadKey.RECORD) {
+        if (update == ReadKey.RECORD || update instanceof ReadFields) {
             operation.getRecord().setRecord(VersionedValue.decode(createReader(result)));
             operation.setReadTime(TimeBounds.ofExact(result.number()));
         }
