@@ -59,7 +59,7 @@ class DemoIT {
 
     @Test
     @Tag("slow")
-    void releaseArchiveRunsTheFleetExampleOutsideTheCheckout() throws Exception {
+    void releaseArchiveRunsTheExamplesOutsideTheCheckout() throws Exception {
         String releaseName = runTessaline("--version").assertSuccess().replace(' ', '-');
         runProgram("tar", "-xzf", "../tessaline-server/target/" + releaseName + ".tar.gz", "-C", directory)
                 .assertSuccess();
@@ -68,16 +68,18 @@ class DemoIT {
 
         assertThat(release.resolve("packaging/tessaline.service")).isRegularFile();
         try (DemoProcess demo = DemoProcess.start(launcherLink.toString(), directory)) {
-            Path java = Path.of(System.getProperty("java.home"), "bin", "java");
-            assertThat(runProgram(
-                                    java,
-                                    "-cp",
-                                    release + "/lib/*",
-                                    release.resolve("examples/FleetTracker.java"),
-                                    demo.address())
-                            .assertSuccess())
-                    .contains("All 500 vehicles have their latest state");
+            assertThat(runExample(release, "Gateway", demo)).contains("All 500 vehicles have their latest state");
+            assertThat(runExample(release, "Dispatcher", demo)).contains("200 assignments of 200 different orders");
+            assertThat(runExample(release, "Presence", demo))
+                    .containsSubsequence("Online: [bus-1, bus-2, bus-3]", "Online: [bus-1, bus-3]");
         }
+    }
+
+    private static String runExample(Path release, String name, DemoProcess demo) throws Exception {
+        Path java = Path.of(System.getProperty("java.home"), "bin", "java");
+        return runProgram(
+                        java, "-cp", release + "/lib/*", release.resolve("examples/" + name + ".java"), demo.address())
+                .assertSuccess();
     }
 
     private static void checkStatusDocument(DemoProcess demo) throws Exception {

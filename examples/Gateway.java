@@ -14,11 +14,11 @@ import redis.clients.jedis.params.SetParams;
  * Keeps the latest state of each vehicle although its reports arrive out of order and twice. With {@code bin/tessaline
  * demo} running, and any JDK from 17 on:
  *
- * <pre>java -cp 'tessaline-server/target/lib/*' examples/FleetTracker.java [HOST:PORT]</pre>
+ * <pre>java -cp 'tessaline-server/target/lib/*' examples/Gateway.java [HOST:PORT]</pre>
  *
  * In a release archive the class path is {@code lib/*}.
  */
-public final class FleetTracker {
+public final class Gateway {
     private static final int VEHICLE_COUNT = 500;
     private static final int REPORTS_PER_VEHICLE = 5;
     private static final long REPORT_INTERVAL_MILLIS = 27_000;
