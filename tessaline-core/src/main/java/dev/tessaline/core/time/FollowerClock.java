@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * asked for as long as they agree, because each needs a connection.
  */
 public final class FollowerClock extends PolledClock {
-    static final RpcMethod<Empty, TimeBounds> GET_TIME =
+    public static final RpcMethod<Empty, TimeBounds> GET_TIME =
             new RpcMethod<>(181, Lane.CONTROL, Empty::decode, TimeBounds::decode);
 
     /** Bounds the polls that thousands of proxies send to a cluster without an exact time. */

@@ -7,16 +7,19 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /** The content of each HTTP path of a proxy. Thread-safe. */
 public final class ProxyHttpRoutes implements HttpServer.ContentSource {
     private final Proxy proxy;
+    private final BooleanSupplier isWarmingUp;
     private final Executor controlLoop;
     private final PrometheusMetrics metrics;
     private volatile boolean draining;
 
-    public ProxyHttpRoutes(Proxy proxy, Executor controlLoop, PrometheusMetrics metrics) {
+    public ProxyHttpRoutes(Proxy proxy, BooleanSupplier isWarmingUp, Executor controlLoop, PrometheusMetrics metrics) {
         this.proxy = proxy;
+        this.isWarmingUp = isWarmingUp;
         this.controlLoop = controlLoop;
         this.metrics = metrics;
         metrics.registerGauge(
@@ -45,7 +48,10 @@ public final class ProxyHttpRoutes implements HttpServer.ContentSource {
     }
 
     private Optional<String> findReadinessProblem() {
-        return draining ? Optional.of("stopping") : proxy.findReadinessProblem();
+        if (draining) {
+            return Optional.of("stopping");
+        }
+        return proxy.findReadinessProblem().or(() -> Optional.of("warming up").filter(_ -> isWarmingUp.getAsBoolean()));
     }
 
     private HttpContent getReadiness() {

@@ -22,7 +22,7 @@ public final class NodeOptions {
     private static final long MEMORY_BYTES_PER_DATA_LOOP = 256L << 20;
     static final int MAX_DATA_LOOP_COUNT = 64;
     private static final int DEFAULT_WARM_UP_MILLIS = 30_000;
-    private static final int MAX_WARM_UP_MILLIS = 600_000;
+    static final int MAX_WARM_UP_MILLIS = 600_000;
 
     /** SMALL_NODE_MAX_MIB of bin/lib/node-jvm.sh. */
     private static final long SMALL_NODE_MAX_BYTES = 512L << 20;

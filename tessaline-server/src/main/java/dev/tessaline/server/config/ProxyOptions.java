@@ -5,10 +5,12 @@ import dev.tessaline.server.transport.PeerNetworkSettings.Tls;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -59,6 +61,13 @@ public final class ProxyOptions {
             description = "Threads that serve requests. Each connects to every node. Default: ${DEFAULT-VALUE}.")
     private int dataLoopCount = 1;
 
+    @Option(
+            names = "--max-warm-up-ms",
+            paramLabel = "MILLIS",
+            description =
+                    "Limit on the synthetic load at the start, for which /ready waits. Default: ${DEFAULT-VALUE}.")
+    private int warmUpMillis = 5000;
+
     @Mixin
     private final ProxySecretOptions secretOptions = new ProxySecretOptions();
 
@@ -75,11 +84,18 @@ public final class ProxyOptions {
     private @Nullable Reloadable<Credentials> credentials;
     private @Nullable Reloadable<@Nullable Tls> peerTls;
 
+    public static ProxyOptions parseArguments(String... arguments) {
+        ProxyOptions options = CommandLine.populateCommand(new ProxyOptions(), arguments);
+        options.validateSettings(Map.of());
+        return options;
+    }
+
     /** Checks the settings and loads the secrets, which may be in {@code environment}. */
     public void validateSettings(Map<String, String> environment) {
         NodeOptions.checkRange("--port", getPort(), 1, httpPort == null ? NodeAddress.MAX_PORT : MAX_PORT);
         NodeOptions.checkRange("--http-port", getHttpPort(), 1, MAX_PORT);
         NodeOptions.checkRange("--data-loops", dataLoopCount, 1, NodeOptions.MAX_DATA_LOOP_COUNT);
+        NodeOptions.checkRange("--max-warm-up-ms", warmUpMillis, 0, NodeOptions.MAX_WARM_UP_MILLIS);
         if (getSeeds().isEmpty()) {
             throw new ConfigurationException("--seeds must name at least one node");
         }
@@ -148,6 +164,10 @@ public final class ProxyOptions {
 
     public int getDataLoopCount() {
         return dataLoopCount;
+    }
+
+    public Duration getMaxWarmUpDuration() {
+        return Duration.ofMillis(warmUpMillis);
     }
 
     public Reloadable<Credentials> getCredentials() {

@@ -115,9 +115,8 @@ final class NodeRuntime {
             storage.populateMemory();
         }
         warmUp = resources.add(new WarmUp(
-                options.getDataDirectory().resolve("warm-up"),
+                new NodeWarmUpTarget(options.getDataDirectory().resolve("warm-up"), File::getUsableSpace),
                 options.getMaxWarmUpDuration(),
-                File::getUsableSpace,
                 log));
         loops = new EventLoops(options.getDataLoopCount(), fatalErrorHandler);
         resources.add(loops::close);

@@ -59,6 +59,7 @@ final class ProxyRuntime {
     private final Proxy proxy;
     private final RespServer respServer;
     private final ProxyHttpRoutes httpRoutes;
+    private final WarmUp warmUp;
 
     /** Builds the proxy. Everything that must be closed is added to {@code resources}. */
     ProxyRuntime(
@@ -94,7 +95,8 @@ final class ProxyRuntime {
                         activity::getRequestCount,
                         localProcess::getClusterId),
                 clientTls);
-        httpRoutes = new ProxyHttpRoutes(proxy, loops.getControlLoop(), metrics);
+        warmUp = resources.add(new WarmUp(new ProxyWarmUpTarget(), options.getMaxWarmUpDuration(), log));
+        httpRoutes = new ProxyHttpRoutes(proxy, warmUp::isRunning, loops.getControlLoop(), metrics);
         credentials.forEach(credential -> proxy.getHealth().addCheck(credential::findProblem));
         proxy.getHealth().addCheck(respServer::findProblem);
         proxy.getHealth().addCheck(options.getTlsOptions().getExpiry());
@@ -105,6 +107,7 @@ final class ProxyRuntime {
 
     /** Binds the client port and the HTTP port, and starts to look for the cluster. */
     void start() throws IOException {
+        var _ = warmUp.start();
         resources.add(respServer::close);
         respServer.bind(new InetSocketAddress(options.getListenAddress(), options.getPort()));
         resources

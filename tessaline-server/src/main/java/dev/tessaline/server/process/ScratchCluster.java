@@ -169,7 +169,7 @@ final class ScratchCluster implements Closeable {
     }
 
     /** Returns an address of unprivileged ports that are free. */
-    private static NodeAddress chooseAddress() throws IOException {
+    static NodeAddress chooseAddress() throws IOException {
         for (int attempt = 0; attempt < MAX_ADDRESS_ATTEMPTS; attempt++) {
             NodeAddress address = createAddress(bindAndRelease(0));
             if (hasFreePorts(address)) {

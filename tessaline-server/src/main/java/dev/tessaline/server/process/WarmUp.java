@@ -3,59 +3,57 @@ package dev.tessaline.server.process;
 import dev.tessaline.core.health.Problem;
 import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.runtime.EventLog;
-import dev.tessaline.server.storage.directory.Directories;
 import dev.tessaline.server.storage.directory.ResourceScope;
 import java.io.Closeable;
-import java.io.File;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.ToLongFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Has the JVM compile the request path before clients depend on it. Interpreted code is so slow that a new process
  * which takes its share of a busy cluster's load delays requests by hundreds of milliseconds. Thread-safe.
  *
- * <p>Synthetic requests must not touch real data, so they go to a {@link ScratchCluster}, which runs the same classes over
- * real sockets and files. The compiler discards its code when a branch runs for the first time, so that cluster also goes
- * through two joins, a leave, a restart, pauses and a stop. See journal/tail-latency.md.
+ * <p>Synthetic requests must not touch real data, so they go to a throwaway {@link Target}, which runs the same classes over
+ * real sockets. The compiler discards its code when a branch runs for the first time, so the target also goes through faults.
+ * See journal/tail-latency.md.
  */
 final class WarmUp implements Closeable {
     private static final Duration PEER_CONNECTION_DELAY = Duration.ofMillis(300);
-    private static final Duration STEP_DURATION = Duration.ofMillis(500);
-    private static final int RESTART_STEP = 2;
+    static final Duration STEP_DURATION = Duration.ofMillis(500);
 
-    /** The scratch cluster must not take the last disk space from the real writes. */
-    private static final long MIN_FREE_BYTES = 1L << 30;
-
-    /** The warm-up ends after this many consecutive steps in which the compilers were mostly idle. */
-    private static final int REQUIRED_IDLE_STEP_COUNT = 3;
-
-    private static final long MAX_IDLE_COMPILATION_MILLIS = STEP_DURATION.toMillis() / 4;
-
-    private final Path directory;
+    private final Target target;
     private final Duration maxDuration;
-    private final ToLongFunction<File> freeBytesReader;
     private final EventLog log;
     private @Nullable CompletableFuture<?> completion;
     private volatile boolean cancelled;
 
-    /** Deletes {@code directory}, which holds the files of a warm-up that was killed. */
-    WarmUp(Path directory, Duration maxDuration, ToLongFunction<File> freeBytesReader, EventLog log)
-            throws IOException {
-        this.directory = directory;
+    /** What receives the synthetic requests. It is called on the warm-up thread. */
+    interface Target {
+        /**
+         * Starts the servers and returns a client for them. It adds both to {@code resources}.
+         *
+         * @param failureHandler receives what a task of an event loop throws
+         */
+        WarmUpClient start(ResourceScope resources, Consumer<Throwable> failureHandler)
+                throws IOException, InterruptedException;
+
+        /** Injects the faults of {@code step}, which counts from 1. */
+        void beginStep(int step) throws IOException;
+
+        /** Returns whether the warm-up is complete. */
+        boolean endStep() throws IOException;
+    }
+
+    WarmUp(Target target, Duration maxDuration, EventLog log) {
+        this.target = target;
         this.maxDuration = maxDuration;
-        this.freeBytesReader = freeBytesReader;
         this.log = log;
-        Directories.deleteRecursively(directory);
     }
 
     /** Starts the warm-up in the background, once. The result completes when it has succeeded or failed. */
@@ -95,7 +93,7 @@ final class WarmUp implements Closeable {
 
     private CompletableFuture<?> startThread(Duration delay, BooleanSupplier condition) {
         CompletableFuture<Boolean> finished = new CompletableFuture<>();
-        // Every thread of the scratch cluster inherits this group, so none reaches the handler that halts the process.
+        // Every thread of the target inherits this group, so none reaches the handler that halts the process.
         ThreadGroup threads = new ThreadGroup("warm-up") {
             @Override
             public void uncaughtException(Thread thread, Throwable failure) {
@@ -106,7 +104,7 @@ final class WarmUp implements Closeable {
             try {
                 LockSupport.parkNanos(Math.min(delay.toNanos(), maxDuration.toNanos()));
                 if (!cancelled && condition.getAsBoolean()) {
-                    runScratchCluster();
+                    runTarget();
                 }
             } finally {
                 finished.complete(true);
@@ -115,16 +113,12 @@ final class WarmUp implements Closeable {
         return finished;
     }
 
-    private void runScratchCluster() {
+    private void runTarget() {
         long startNanos = System.nanoTime();
         log.info("warming up for at most %d ms".formatted(maxDuration.toMillis()));
         try (ResourceScope resources = new ResourceScope()) {
-            resources.add(() -> Directories.deleteRecursively(directory));
-            checkFreeSpace();
-            ScratchCluster cluster = resources.add(new ScratchCluster(directory, this::cancelAfterFailure));
-            cluster.start();
-            WarmUpClient client = resources.add(new WarmUpClient(cluster.getAddresses(), cluster.getPassword()));
-            runSteps(cluster, client, startNanos + maxDuration.toNanos());
+            WarmUpClient client = target.start(resources, this::cancelAfterFailure);
+            runSteps(client, startNanos + maxDuration.toNanos());
             log.info("warm-up ended after %d ms"
                     .formatted(Duration.ofNanos(System.nanoTime() - startNanos).toMillis()));
         } catch (IOException | RuntimeException | InterruptedException failure) {
@@ -137,31 +131,15 @@ final class WarmUp implements Closeable {
         cancelled = true;
     }
 
-    private void checkFreeSpace() throws IOException {
-        long freeBytes =
-                freeBytesReader.applyAsLong(Files.createDirectories(directory).toFile());
-        if (freeBytes < MIN_FREE_BYTES) {
-            throw new IOException("%s must have %d bytes free, got %d".formatted(directory, MIN_FREE_BYTES, freeBytes));
-        }
-    }
-
-    private void runSteps(ScratchCluster cluster, WarmUpClient client, long deadlineNanos)
-            throws IOException, InterruptedException {
-        cluster.addJoiners();
-        int idleStepCount = 0;
-        for (int step = 1; idleStepCount < REQUIRED_IDLE_STEP_COUNT && isBefore(deadlineNanos); step++) {
-            long initialCompilationMillis = getCompilationMillis();
-            if (step == RESTART_STEP) {
-                cluster.restartFounder();
-            }
-            cluster.pauseNode(step);
+    private void runSteps(WarmUpClient client, long deadlineNanos) throws IOException, InterruptedException {
+        boolean complete = false;
+        for (int step = 1; !complete && isBefore(deadlineNanos); step++) {
+            target.beginStep(step);
             client.reconnect();
             for (long endNanos = System.nanoTime() + STEP_DURATION.toNanos(); isBefore(endNanos); ) {
                 runPacedPipelines(client);
             }
-            boolean movesEnded = cluster.advanceMoves();
-            boolean idle = getCompilationMillis() - initialCompilationMillis <= MAX_IDLE_COMPILATION_MILLIS;
-            idleStepCount = idle && movesEnded ? idleStepCount + 1 : 0;
+            complete = target.endStep();
         }
     }
 
@@ -174,9 +152,5 @@ final class WarmUp implements Closeable {
 
     private boolean isBefore(long deadlineNanos) {
         return !cancelled && System.nanoTime() - deadlineNanos < 0;
-    }
-
-    private static long getCompilationMillis() {
-        return ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
     }
 }

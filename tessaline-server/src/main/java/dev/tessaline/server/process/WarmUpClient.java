@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Sends pipelines of typical commands to a {@link ScratchCluster}. They are encoded in advance and their replies are
+ * Sends pipelines of typical commands to a {@link WarmUp.Target}. They are encoded in advance and their replies are
  * not parsed, so that the compiler spends its time on the server's code. Confined to the warm-up thread.
  */
 final class WarmUpClient implements Closeable {
@@ -36,7 +36,11 @@ final class WarmUpClient implements Closeable {
     /** A plain client and a cluster client, and so one for each data loop of a scratch node. */
     private static final int CONNECTIONS_PER_NODE = 2;
 
-    private static final int KEY_COUNT = 10_000;
+    private static final int NODE_KEY_COUNT = 10_000;
+
+    /** All three copies of each value are on the proxy's heap. */
+    private static final int PROXY_KEY_COUNT = 500;
+
     private static final int MAX_KEYS_PER_MGET = 40;
     private static final int MAX_VALUE_BYTES = 1200;
     private static final int LARGE_VALUE_BYTES = 300_000;
@@ -48,22 +52,35 @@ final class WarmUpClient implements Closeable {
     private static final byte[] LAST_REPLY = "+PONG\r\n".getBytes(US_ASCII);
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final List<byte[]> plainPipelines = createPipelines(_ -> true);
+    private final List<byte[]> plainPipelines;
     /** For each node, the pipelines of a cluster client. The joiner then outdates its map. */
     private final List<List<byte[]>> clusterPipelines = new ArrayList<>();
 
-    private final byte[] burst = createBurst();
+    private final byte[] burst;
+    private final int keyCount;
     private final byte[] replyBuffer = new byte[256 << 10];
     private final List<NodeAddress> addresses;
     private final String password;
     private final List<Socket> sockets = new ArrayList<>();
 
-    WarmUpClient(List<NodeAddress> addresses, String password) throws IOException {
+    private WarmUpClient(List<NodeAddress> addresses, String password, int keyCount) {
         this.addresses = addresses;
         this.password = password;
+        this.keyCount = keyCount;
+        this.plainPipelines = createPipelines(_ -> true);
+        this.burst = createBurst();
+    }
+
+    static WarmUpClient createForNodes(List<NodeAddress> addresses, String password) throws IOException {
+        var client = new WarmUpClient(addresses, password, NODE_KEY_COUNT);
         for (NodeAddress address : addresses) {
-            clusterPipelines.add(createPipelines(fetchSlots(address)::get));
+            client.clusterPipelines.add(client.createPipelines(client.fetchSlots(address)::get));
         }
+        return client;
+    }
+
+    static WarmUpClient createForProxy(NodeAddress address, String password) {
+        return new WarmUpClient(List.of(address, address), password, PROXY_KEY_COUNT);
     }
 
     /** Replaces all connections, and sends a burst over one of the new ones. */
@@ -199,7 +216,7 @@ final class WarmUpClient implements Closeable {
     private String createKey(IntPredicate slotFilter) {
         String key;
         do {
-            key = "warm-up:" + (int) Math.pow(KEY_COUNT, random.nextDouble());
+            key = "warm-up:" + (int) Math.pow(keyCount, random.nextDouble());
         } while (!slotFilter.test(KeyTokens.computeSlot(key.getBytes(US_ASCII))));
         return key;
     }

@@ -35,7 +35,7 @@ class WarmUpTest {
     @Test
     void completesWithWarningIfLessThanOneGibibyteIsFree(@TempDir Path dataDirectory) throws IOException {
         Path directory = dataDirectory.resolve("warm-up");
-        try (WarmUp warmUp = new WarmUp(directory, TIMEOUT, _ -> GIBIBYTE - 1, log)) {
+        try (WarmUp warmUp = new WarmUp(new NodeWarmUpTarget(directory, _ -> GIBIBYTE - 1), TIMEOUT, log)) {
             assertThat(warmUp.start()).succeedsWithin(TIMEOUT);
 
             assertThat(events.getLast())
@@ -50,7 +50,8 @@ class WarmUpTest {
     @Tag("slow")
     void endsAfterAnUncaughtExceptionInAnyOfItsThreads(@TempDir Path dataDirectory) throws Exception {
         Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
-        try (WarmUp warmUp = new WarmUp(dataDirectory.resolve("warm-up"), TIMEOUT, _ -> GIBIBYTE, log)) {
+        try (WarmUp warmUp =
+                new WarmUp(new NodeWarmUpTarget(dataDirectory.resolve("warm-up"), _ -> GIBIBYTE), TIMEOUT, log)) {
             CompletionStage<?> completion = warmUp.start();
             List<Thread> threads = List.of();
             while (warmUp.isRunning()
@@ -73,8 +74,27 @@ class WarmUpTest {
     }
 
     @Test
+    @Tag("slow")
+    void takesAProxyThroughItsFaultsAndEndsItsThreads() throws Exception {
+        Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
+        var target = new ProxyWarmUpTarget();
+        try (WarmUp warmUp = new WarmUp(target, TIMEOUT, log)) {
+            assertThat(warmUp.start()).succeedsWithin(TIMEOUT);
+        }
+
+        assertThat(target.endStep()).isTrue();
+        assertThat(events).hasSize(2).last().asString().startsWith("INFO warm-up ended");
+        for (Thread thread : Thread.getAllStackTraces().keySet()) {
+            if (!earlierThreads.contains(thread) && thread.getName().matches("(data|control|http|warm-up).*")) {
+                assertThat(thread.join(TIMEOUT)).as(thread.getName()).isTrue();
+            }
+        }
+    }
+
+    @Test
     void completesImmediatelyIfDisabled(@TempDir Path dataDirectory) throws IOException {
-        try (WarmUp warmUp = new WarmUp(dataDirectory.resolve("warm-up"), Duration.ZERO, _ -> GIBIBYTE, log)) {
+        try (WarmUp warmUp =
+                new WarmUp(new NodeWarmUpTarget(dataDirectory.resolve("warm-up"), _ -> GIBIBYTE), Duration.ZERO, log)) {
             assertThat(warmUp.start()).isCompleted();
             assertThat(events).isEmpty();
         }
@@ -82,7 +102,7 @@ class WarmUpTest {
 
     @Test
     void doesNotStartAfterClose(@TempDir Path dataDirectory) throws IOException {
-        WarmUp warmUp = new WarmUp(dataDirectory.resolve("warm-up"), TIMEOUT, _ -> GIBIBYTE, log);
+        WarmUp warmUp = new WarmUp(new NodeWarmUpTarget(dataDirectory.resolve("warm-up"), _ -> GIBIBYTE), TIMEOUT, log);
         warmUp.close();
 
         assertThat(warmUp.start()).isCompleted();

@@ -154,6 +154,17 @@ public final class ReplicaRequest implements Message {
                 && computeIdentity(found) == knownWriteId;
     }
 
+    /** Returns the status with which a replica that has read {@code found} answers this query or prepare. */
+    public ReplyStatus selectResultStatus(RecordBuffer found) {
+        if (maxValueBytes == 0 || !found.hasValue()) {
+            return ReplyStatus.FOUND;
+        }
+        if (matchesKnownVersion(found)) {
+            return ReplyStatus.MATCHED;
+        }
+        return found.getValueLength() > maxValueBytes ? ReplyStatus.TOO_LARGE : ReplyStatus.FOUND;
+    }
+
     /**
      * Returns whether the expiry of a store with a deadline follows from another time than {@code nowMillis}. The deadline
      * is one tolerance after the coordinator's time.

@@ -125,13 +125,7 @@ final class QueryServer {
         if (replicatedRound != purgeFence.getReplicatedRound(query.getToken())) {
             return ReplyStatus.STATE_CHANGED;
         }
-        if (query.getMaxValueBytes() == 0 || !found.hasValue()) {
-            return ReplyStatus.FOUND;
-        }
-        if (query.matchesKnownVersion(found)) {
-            return ReplyStatus.MATCHED;
-        }
-        return found.getValueLength() > query.getMaxValueBytes() ? ReplyStatus.TOO_LARGE : ReplyStatus.FOUND;
+        return query.selectResultStatus(found);
     }
 
     private final class DiskRead extends ReplyBuilder.Attempt implements Completion {
