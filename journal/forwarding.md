@@ -86,3 +86,28 @@ A forwarded conditional write still depends on its home. The coordinator could f
 the history does not say which batches a ballot contained, and on a busy key there always is one. So the simulator now
 counts such a failure against the home, which it finds from the repeated messages. That is a narrower promise than
 before forwarding.
+
+## A home that only stalls
+
+The audit of twenty deaths still failed, so a build logged the end of each lease. In six deaths on three vCPUs, two leases ended: one at a death, and one at the instant and on the key of the
+audit's only violation. That home was alive and UP, and had answered none of eight copies. Seven other batches got their first answer after 350-440 ms, so the limit lay within the tail of ordinary stalls.
+
+| Option | Result |
+|---|---|
+| Let other clients pass at the end of the lease, and go on awaiting the results | Not built. A command of the same connection must still wait, and most of the audit's pipelines have one. The others would outbid the stalled home. |
+| Wait until the deadline | A `SET` or `GET` behind a dead home would fail. |
+| Wait while the other commands have half of their timeout left | Chosen. A stall may last 0.9 s instead of 0.45 s; at 1.2 s the node's own clients fail anyway. |
+
+The price is that a `SET` or `GET` behind a dead home takes 0.9 s instead of 0.45 s. Its time for queries grows by its wait, at the expense of the time for its store. With a Maven build on the same
+CPUs, answers then came after 490, 541, 590, 670, 863 and 908 ms of silence, and no lease ended. That run still failed at its first death, and was stopped: a plain `SET` and a `SET NX` got `NOQUORUM`, probably in a stall of over 1.2 s.
+
+A review of the code, and of the two checks that excuse forwarded writes, found three defects of the product:
+
+- **A graceful stop could fail them.** A node exited 300 ms after its announcement, whatever it was running. It now returns new batches and waits for the others. Random schedules
+  still stop a node at once and excuse that, so `ForwardingStopTest` covers it without any excuse; it fails without the wait.
+- **A read in the batch of a dead home failed** if nothing waited behind the batch, since only successors counted as waiting.
+- **Writes that the home refused after its lease failed** unless it had refused the whole batch. A refused suffix now runs again.
+
+The simulator now excuses only a call that began before its batch was first sent. The audit accepted any timeout of a conditional write for 2 s, and did not check the calls that were running at the death.
+It now checks those, and accepts only `UNCERTAIN`, for a write that overlaps the death or the age of a ticket after it, and a read that precedes such a write in its pipeline.
+`LostRaces` can still mistake the end of a lease for a lost race, on a key that also gets blind writes.

@@ -11,7 +11,7 @@ replaced machine as `NODE_DOWN` for ever, counted spares as a rack's members, an
 |---|---|---|
 | Who knows the countdown | Only the two witnesses have the evidence that counts. Polling them needs a new message. | Each member computes it from its own DOWN verdict. It is early by the witnesses' first probe. |
 | Is a wait a problem? | One for every DOWN node would double `NODE_DOWN` during each reboot. | `HEALING_BLOCKED` only after the delay, and only for a cause that needs a person |
-| Replaced machines | A warning each would hide real ones. | One notice for all. It advises `remove` only while every range has three copies. |
+| Replaced machines | A warning each would hide real ones. | One notice for all. It advises `remove` only while every range has three copies. Healing now [removes them](healing.md#removing-replaced-nodes) after a day. |
 | No spare | Many clusters never have one. | No problem in `status`. The alert fires for a rack that had a spare within a week. |
 | Series per DOWN node | From 400 nodes, a rack outage would export 50,000. | Only the six reporters export them. |
 | `confirm-disk --all` | A flag in gossip would also confirm a disk that is restored later. | The command confirms single processes, and only those that ran when it began. |

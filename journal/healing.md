@@ -52,6 +52,29 @@ No rule of the quorums, of recording or of restarts has changed. The takeover ha
 About 5,500 `HEALING` seeds ran in all, the last 2,400 of them with about 2,000 exclusions, and 500 `HEALING_POLICY` seeds on the same code. None lost a write or gave a wrong answer.
 One `HEALING` seed costs about 2.5 s of CPU.
 
+## Removing replaced nodes
+
+A replaced node stayed OUT for ever, and an upgrade and `recover` waited for it. With weekly deaths that is 52 members a year. A dead spare did the same.
+
+| Option | Verdict |
+|---|---|
+| Let an upgrade and `recover` skip OUT members | Unsafe for `recover`: an OUT node may hold the only remaining copy until its successor votes. The list would still grow. |
+| A reversible state, from which the node returns as a spare | Convenient after a long repair, but many rules rely on a departure being permanent. |
+| `remove` after a day, if three voting replicas of every range consent | Chosen. It gives up only copies that the node would have deleted if it ran. |
+
+The consent covers the whole ring, because the exclusion has erased the node's tokens. So one range with two replicas anywhere delays all removals.
+
+One race remains, as for `remove`. If the initiator dies between saving the removal and gossiping it, and returns after the node has come back and replaced another, that node is removed with its ranges.
+They then have two copies, as after any death. A node that returns on an old release after an upgrade should log `upgrade this node`, and exit as removed once upgraded; no later feature level exists to test that.
+
+## A spare that runs out of space
+
+The estimate before a rebuild can be wrong, and the data can grow. Such a spare was UP, so nothing replaced it. Releasing its tokens would leave a vacancy, or an empty rack, which is why `cancel` is refused
+for the last node of a rack. It now keeps them and sets a flag, which makes it a subject like a dead node: the consent, the limits and the check of free space all apply to its successor.
+Two small spares would replace each other until the daily limit, so a process that has yielded does not try again. Only the simulator has run this.
+
+A spare that receives a handoff from a returned node discards its partial copies when its disk fills, so it may never count as full for long enough. That node then keeps the ranges, with three copies.
+
 ## What still needs a person
 
 A witness that dies for good during a takeover can block it, in about 1 of 150 healing runs. The new owner has written its entry and does not vote until both
@@ -60,6 +83,9 @@ both without a loss. Two ways out were rejected:
 
 - Write the entry only while both witnesses answer. That helps if the old owner returns. If it is dead too, which is likelier, `remove` no longer suffices and `recover` is needed.
 - Consent beside a fenced rack. If the excluded node then returns, two live racks are fenced for a whole rebuild.
+
+The simplest remaining case to automate is two dead nodes of different groups in a cluster of under 100, which suspend healing for ever. Consent alone makes acting safe, so a suspension by exactly two nodes could end after
+twelve delays. That would also heal a rack of two nodes after a long outage. It is not built. The likelier cases need `confirm-disk`; see below.
 
 ## Rejected: serving after a reboot beside a dead replica
 
