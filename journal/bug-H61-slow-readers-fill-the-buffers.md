@@ -1,4 +1,4 @@
-# H61: several slow readers delay other clients' large commands (open)
+# H61: several slow readers delay other clients' large commands
 
 **Found by** a model's reading of the fix of [H29](bug-H14-H29-refusals-of-large-commands.md), and confirmed on processes: beside four readers of 44 MiB at 640 KB/s, with buffers of 96 MiB, no other such `MGET` was answered in 20 s. Small commands pass.
 
@@ -12,3 +12,5 @@
 | Move unsent replies to a file | This would fix it. It needs a disk budget, its own threads and a rule for a full disk, and was not built. |
 
 **Test.** `ConnectionLimitsTest.twoUnreadRepliesLeaveRoomForALargeValue` is expected to fail.
+
+**Since 0.7.0,** [a temporary file](slow-clients.md) replaces this mechanism, and nothing of this bug remains.

@@ -16,3 +16,5 @@ Stopping them would let one large command delay every small one. `BufferBudgetTe
 The fix also let a slow upload block other commands; see [H75](bug-H75-slow-upload-blocks-others.md).
 
 **Tests.** `BufferBudgetTest.smallerCommandsStopOvertakingAWaiterThatOnlyTheyKeepOut` failed before the fix; `smallerCommandsKeepOvertakingAWaiterThatAnEarlierCommandKeepsOut` guards the other side.
+
+**Since 0.7.0,** [a temporary file](slow-clients.md) replaces this mechanism, and nothing of this bug remains.

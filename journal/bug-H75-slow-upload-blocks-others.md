@@ -16,3 +16,5 @@ The others now wait for at most 0.5 s in both runs.
 **What remains.** A fast upload holds its estimate until it ends. Beside four senders of such `MSET`s, the tester saw 3 of 230 `MSET`s with growing values refused, which the manual allows.
 
 **Tests.** `StalledClientsTest.slowMsetUploadLeavesItsEstimatedMemoryToOthers` and `slowUploadThatHasOvertakenAWaiterBlocksNoOtherCommand` failed before the fix.
+
+**Since 0.7.0,** [a temporary file](slow-clients.md) replaces this mechanism, and nothing of this bug remains.

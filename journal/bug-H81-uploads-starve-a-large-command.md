@@ -11,3 +11,5 @@
 **Test.** On real processes, the `MSET` is now served after 2.9 s, and the cases of H74 and H75 still pass. There is no regression test in the repository.
 
 **What remains,** by a reviewer's reading. One slow check ends an upload's count as an overtaker, and its later fast checks still postpone the waiter's refusal. So bursty uploads may bring the wait back.
+
+**Since 0.7.0,** [a temporary file](slow-clients.md) replaces this mechanism, and nothing of this bug remains.
