@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RedirectorTest {
@@ -158,11 +159,13 @@ class RedirectorTest {
         assertThat(bouncingKeys).isNotEmpty().allMatch(key -> peerClient.runWrite(key) == SERVED);
     }
 
-    @Test
-    void flappingSlotsStartNoRedirect() {
+    /** The map settles after 3 s, and a redirect is due after 10 s. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 8})
+    void flappingSlotsStartNoRedirect(int periodSeconds) {
         for (int count = 0; count < 20; count++) {
             node.setShare(1, count % 2 == 0 ? 0 : SlotReport.FULL_SHARE);
-            for (int second = 0; second < 2; second++) {
+            for (int second = 0; second < periodSeconds; second++) {
                 node.advanceClock(SECOND);
                 assertThat(KEYS).allMatch(key -> client.runWrite(key) == SERVED);
             }
@@ -233,6 +236,68 @@ class RedirectorTest {
         client.redirector.recordFailure(node.nowNanos);
 
         assertThat(countSecondsUntilRedirect(workload)).isZero();
+    }
+
+    @Test
+    void multiSlotCommandPreventsRedirectsForTenSeconds() {
+        List<String> movedKeys = shedLoad();
+        assertThat(client.runRead(movedKeys.get(1), movedKeys.get(2))).isEqualTo(SERVED);
+
+        assertThat(countSecondsUntilRedirect(() -> client.runRead(movedKeys.get(0))))
+                .isEqualTo(10);
+    }
+
+    @Test
+    void multiSlotCommandThatArrivedWhileTheRedirectWasWrittenIsRefused() {
+        List<String> movedKeys = shedLoad();
+        node.nowNanos = client.runCommand(false, movedKeys.get(0)).writtenNanos;
+
+        assertThat(client.runRead(movedKeys.get(1), movedKeys.get(0))).isEqualTo(REFUSED);
+    }
+
+    /** The connection records the targets of one map only. */
+    @Test
+    void slotWithANewTargetIsNotRedirectedWhileAnotherRedirectIsPending() {
+        node.setShare(0, 0);
+        node.advanceClock(SECOND);
+        assertThat(client.runWrite(findKeyOf(1))).isEqualTo(REDIRECTED);
+        joinNode();
+        String secondKey = findKeyOf(3);
+
+        assertThat(client.runWrite(secondKey)).isEqualTo(SERVED);
+        node.advanceClock(SECOND);
+        assertThat(client.runCommand(true, secondKey).target).isEqualTo(node.getAddress(3));
+    }
+
+    @Test
+    void degradedNodeRedirectsEvenAnExplicitPipelineOfNodeRedisAtOnce() {
+        client.session.library = ClientLibrary.NODE_REDIS;
+        node.setShare(0, 0);
+        node.advanceClock(SECOND);
+
+        assertThat(initialKeys).allMatch(key -> client.sendCommand(true, true, key).outcome == REDIRECTED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,false,REDIRECTED", "false,true,SERVED", "true,false,SERVED", "true,true,SERVED"})
+    void pipelineReliesOnOrderIfItWritesAKeyThatItUsesTwice(
+            boolean firstWrites, boolean secondWrites, Outcome expectedOutcome) {
+        String movedKey = shedLoad().getFirst();
+        String localKey = listLocalKeys().getFirst();
+        client.sendCommand(firstWrites, true, localKey);
+        client.runCommand(secondWrites, localKey);
+
+        assertThat(client.runRead(movedKey)).isEqualTo(expectedOutcome);
+    }
+
+    @Test
+    void pipelinedMultiKeyWriteReliesOnOrderForTheNext1023Commands() {
+        String movedKey = shedLoad().getFirst();
+        client.sendCommand(true, true, "{" + movedKey + "}1", "{" + movedKey + "}2");
+        client.writeReplies();
+
+        assertThat(IntStream.range(0, 1023)).allMatch(_ -> client.runRead(movedKey) == SERVED);
+        assertThat(client.runRead(movedKey)).isEqualTo(REDIRECTED);
     }
 
     @Test
@@ -378,6 +443,13 @@ class RedirectorTest {
     private List<String> listMovedKeys() {
         List<String> keptKeys = listLocalKeys();
         return initialKeys.stream().filter(key -> !keptKeys.contains(key)).toList();
+    }
+
+    private String findKeyOf(int memberIndex) {
+        return KEYS.stream()
+                .filter(key -> node.getMappedNode(computeSlot(key)).equals(node.getAddress(memberIndex)))
+                .findFirst()
+                .orElseThrow();
     }
 
     private List<String> listLocalKeys() {
