@@ -44,6 +44,13 @@ final class ScenarioCommand extends FaultTestCommand {
     int warmUpSeconds;
 
     @Option(
+            names = "--peak-fraction",
+            paramLabel = "F",
+            description =
+                    "Instead of --rate, use this fraction of the closed-loop peak with up to 1,024 requests per node.")
+    double peakFraction;
+
+    @Option(
             names = "--upgrade-through",
             paramLabel = "FILE",
             description =
@@ -100,6 +107,7 @@ final class ScenarioCommand extends FaultTestCommand {
             throw new IllegalArgumentException("new-cluster must be the first scenario, got " + scenarios);
         }
         Arguments.checkRange("--hold", holdSeconds, 1, RateOptions.MAX_SECONDS);
+        Arguments.checkRange("--peak-fraction", peakFraction, 0.0, 1.0);
         Arguments.checkRange("--health-check-ms", healthCheckMillis, 0, 60_000);
         Arguments.checkRange("--warm-up", warmUpSeconds, 0, RateOptions.MAX_SECONDS);
     }
@@ -118,6 +126,7 @@ final class ScenarioCommand extends FaultTestCommand {
                 || !testbed.getCluster().getProxies().isEmpty();
         ScenarioRunner.Settings settings = new ScenarioRunner.Settings(
                 pacing,
+                peakFraction,
                 Duration.ofSeconds(warmUpSeconds),
                 Duration.ofSeconds(holdSeconds),
                 Duration.ofSeconds(outageSeconds > 0 ? outageSeconds : holdSeconds),

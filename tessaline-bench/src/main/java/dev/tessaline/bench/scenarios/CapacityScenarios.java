@@ -117,8 +117,12 @@ final class CapacityScenarios {
     }
 
     private double measurePeakRate() throws InterruptedException {
+        return measurePeakRate(CONCURRENCIES_PER_NODE);
+    }
+
+    double measurePeakRate(List<Integer> concurrenciesPerNode) throws InterruptedException {
         double peakRate = 1;
-        for (int concurrency : CONCURRENCIES_PER_NODE) {
+        for (int concurrency : concurrenciesPerNode) {
             Pacing pacing =
                     new Pacing.ClosedLoop(concurrency * cluster.getNodes().size());
             PhaseResult phase = generator.runPhase(

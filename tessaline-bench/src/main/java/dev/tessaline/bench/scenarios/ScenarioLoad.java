@@ -6,6 +6,7 @@ import dev.tessaline.bench.cluster.NodeProcess;
 import dev.tessaline.bench.cluster.Polling;
 import dev.tessaline.bench.load.LatencyTarget;
 import dev.tessaline.bench.load.LoadGenerator;
+import dev.tessaline.bench.load.Pacing;
 import dev.tessaline.bench.load.PhaseResult;
 import dev.tessaline.bench.resp.RespDriver;
 import dev.tessaline.core.ring.NodeAddress;
@@ -36,6 +37,7 @@ final class ScenarioLoad {
     private Set<String> affectedTargets = Set.of();
 
     private @Nullable HealthChecker healthChecker;
+    private Pacing pacing;
 
     ScenarioLoad(
             ScenarioRunner.Settings settings,
@@ -48,6 +50,16 @@ final class ScenarioLoad {
         this.cluster = cluster;
         this.driver = driver;
         this.generator = generator;
+        this.pacing = settings.pacing();
+    }
+
+    Pacing getPacing() {
+        return pacing;
+    }
+
+    /** Takes effect at the next {@link #start}. */
+    void setPacing(Pacing newPacing) {
+        pacing = newPacing;
     }
 
     List<String> getProblems() {
@@ -62,7 +74,7 @@ final class ScenarioLoad {
     }
 
     void start() {
-        generator.startLoad(settings.pacing());
+        generator.startLoad(pacing);
     }
 
     void stop() {

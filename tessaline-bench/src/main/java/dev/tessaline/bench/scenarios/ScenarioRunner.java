@@ -17,6 +17,7 @@ import java.util.List;
 /** Runs scenarios one after another under continuous load. Confined to the controlling thread. */
 public final class ScenarioRunner {
     private static final Duration GENERATOR_WARM_UP_DURATION = Duration.ofSeconds(10);
+    private static final List<Integer> PEAK_CONCURRENCIES_PER_NODE = List.of(256, 512, 1024);
 
     private final Settings settings;
     private final Testbed testbed;
@@ -32,6 +33,7 @@ public final class ScenarioRunner {
     /**
      * How each scenario runs.
      *
+     * @param peakFraction if positive, this fraction of the closed-loop peak replaces {@code pacing} after the preload
      * @param holdDuration the length of each phase in which nothing changes
      * @param outageDuration the time that a killed node or rack stays down
      * @param recoveryDuration the time for which an event is still measured after the cluster has settled
@@ -40,6 +42,7 @@ public final class ScenarioRunner {
      */
     public record Settings(
             Pacing pacing,
+            double peakFraction,
             Duration warmUpDuration,
             Duration holdDuration,
             Duration outageDuration,
@@ -128,8 +131,14 @@ public final class ScenarioRunner {
                 testbed.getPreloadedFaults().limitDisk(address, settings.diskMegabytesPerSecond());
             }
         }
+        if (settings.peakFraction() > 0) {
+            double peakRate = capacities.measurePeakRate(PEAK_CONCURRENCIES_PER_NODE);
+            load.setPacing(new Pacing.OpenLoop(Math.max(1, settings.peakFraction() * peakRate)));
+            System.out.printf(
+                    "RESULT peak: %.0f/s; %s%n", peakRate, load.getPacing().getDescription());
+        }
         if (settings.warmUpDuration().isPositive()) {
-            generator.warmUp(settings.pacing(), settings.warmUpDuration());
+            generator.warmUp(load.getPacing(), settings.warmUpDuration());
         }
     }
 
