@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
 
 /** Measures the rebuild of a wiped node beside a plain copy of its data directory. */
 @Command(name = "rebuild", description = "Wipes a node and measures its rebuild, idle and under the fleet workload.")
-public final class RebuildCommand extends RepairBenchmark implements Callable<Integer> {
+public class RebuildCommand extends RepairBenchmark implements Callable<Integer> {
     private static final Duration WARM_UP_DURATION = Duration.ofSeconds(5);
     private static final Duration MAX_COMPACTION_WAIT = Duration.ofMinutes(1);
 
@@ -64,8 +64,6 @@ public final class RebuildCommand extends RepairBenchmark implements Callable<In
         measureCopy(node);
         for (double rate : rates) {
             for (String launcher : launchers) {
-                node.kill();
-
                 node.deleteData();
                 evictPageCache(nodes.getDirectory());
                 node.setLauncher(launcher);
@@ -82,12 +80,19 @@ public final class RebuildCommand extends RepairBenchmark implements Callable<In
                 if (rate > 0) {
                     generator.stopLoad("rebuild");
                 }
+                node.kill();
+                verifyStoppedNode(node);
             }
         }
+        node.start();
+        nodes.waitUntilSettled(TIMEOUT);
     }
 
+    /** Runs after each rebuild of {@code node}. */
+    void verifyStoppedNode(NodeProcess node) throws IOException {}
+
     /** The sizes are log-normal. */
-    private static double estimateDataBytes(Workload workload) {
+    double estimateDataBytes(Workload workload) {
         double medianBytes = (double) workload.keyCount() * workload.valueSizeBytes()
                 + (double) workload.coldKeyCount() * workload.coldValueSizeBytes();
         return medianBytes * Math.exp(workload.valueSizeSigma() * workload.valueSizeSigma() / 2);
@@ -97,11 +102,14 @@ public final class RebuildCommand extends RepairBenchmark implements Callable<In
             throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         long startCpuNanos = nodes.getCpuNanos();
-        nodes.waitUntilSettled(TIMEOUT);
+        var diskUsage = new DiskUsageSampler(node.getDataDirectory());
+        try (diskUsage) {
+            nodes.waitUntilSettled(TIMEOUT);
+        }
         double seconds = (double) (System.nanoTime() - startNanos) / 1e9;
         System.out.printf(
                 "%s: %.1f GB in %.1f s, %.0f MB/s; CPU of all nodes %.2f s/GB; %.0f MB of files and %.0f MB of records; "
-                        + "peak memory %d MiB, of a witness %d%n",
+                        + "peak memory %d MiB, of a witness %d; peak disk space %d MB%n",
                 name,
                 dataBytes / 1e9,
                 seconds,
@@ -110,7 +118,11 @@ public final class RebuildCommand extends RepairBenchmark implements Callable<In
                 fetchMetric(node, "received_file_bytes_total") / 1e6,
                 fetchMetric(node, "received_bytes_total") / 1e6,
                 node.readPeakResidentBytes() >> 20,
-                nodes.getNode(1).readPeakResidentBytes() >> 20);
+                Math.max(
+                                nodes.getNode(1).readPeakResidentBytes(),
+                                nodes.getNode(2).readPeakResidentBytes())
+                        >> 20,
+                diskUsage.getPeakBytes() / 1_000_000);
     }
 
     /** The CPU time of the preload's compactions would count as that of the first rebuild. */
@@ -133,7 +145,9 @@ public final class RebuildCommand extends RepairBenchmark implements Callable<In
         long startNanos = System.nanoTime();
         Commands.run("cp", "--recursive", "--reflink=never", directory.toString(), copy);
         Commands.run("sync", "--file-system", copy);
-        System.out.printf("Plain copy: %.1f s%n", (double) (System.nanoTime() - startNanos) / 1e9);
+        double seconds = (double) (System.nanoTime() - startNanos) / 1e9;
+        System.out.printf(
+                "Plain copy: %d MB in %.1f s%n", DiskUsageSampler.measureUsedBytes(directory) / 1_000_000, seconds);
         Commands.run("rm", "--recursive", copy);
     }
 

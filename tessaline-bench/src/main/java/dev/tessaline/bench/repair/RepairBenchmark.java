@@ -32,12 +32,16 @@ abstract class RepairBenchmark {
 
     abstract void runTrials(LocalCluster nodes, LoadGenerator generator) throws IOException, InterruptedException;
 
+    /** Runs before the preload. */
+    void prepareNodes(LocalCluster nodes) throws IOException, InterruptedException {}
+
     /** Returns the exit code. */
     final int runBenchmark(Workload workload, int joinerCount) throws IOException, InterruptedException {
         RespSettings respSettings = RespSettings.DEFAULT.withRouting(RespSettings.Routing.LISTED_SLOTS);
         return options.runScript(Set.of(), joinerCount, workload, respSettings, (testbed, driver, generator) -> {
             LocalCluster nodes = testbed.getCluster();
             driver.setHosts(nodes.getAddressesExcept(List.of(getNodeWithoutClients(nodes))));
+            prepareNodes(nodes);
             generator.preloadKeys();
             runTrials(nodes, generator);
             generator.readBackKeys();
