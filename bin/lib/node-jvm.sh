@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # Derives a node's JVM options from its memory setting. Sourced by bin/tessaline.
-# The heap gets 1/4 of the setting and network buffers 1/8; the node gives storage the other 5/8.
+# The heap gets 1/4 of the setting, and the node gives storage up to 5/8. The rest is for the JVM and network buffers.
 
 readonly MIN_DEFAULT_MEMORY_MIB=2048
 readonly MAX_DEFAULT_MEMORY_MIB=8192
@@ -132,12 +132,13 @@ add_node_jvm_options() {
   # Netty accesses its buffers faster through Unsafe, and without sampling them for leaks.
   jvm_options+=(-XX:+UseCompactObjectHeaders --sun-misc-unsafe-memory-access=allow
     -Dio.netty.leakDetection.level=disabled)
+  # Each arena keeps the blocks that its threads have freed, and the default is eight arenas per core.
+  export MALLOC_ARENA_MAX=${MALLOC_ARENA_MAX:-2}
   if ((memory_mib <= SMALL_NODE_MAX_MIB)); then
-    # No collector threads, few compiler threads and few malloc arenas, whatever the core count.
+    # No collector threads and few compiler threads, whatever the core count.
     jvm_options+=(-XX:+UseSerialGC -Xms16m -XX:CICompilerCount=2 -XX:TrimNativeHeapInterval=10000)
     # The young generation follows the memory setting, not the minimum heap limit.
     jvm_options+=("-XX:MaxNewSize=$((memory_mib > 160 ? memory_mib / 8 : 20))m")
-    export MALLOC_ARENA_MAX=${MALLOC_ARENA_MAX:-2}
   else
     # The JVM refuses an initial size above a maximum that the operator has chosen.
     [[ ${TESSALINE_JAVA_OPTS:-} =~ -Xmx|MaxHeapSize ]] && heap_mib=$MIN_HEAP_MIB

@@ -27,6 +27,9 @@ public final class NodeOptions {
     /** SMALL_NODE_MAX_MIB of bin/lib/node-jvm.sh. */
     private static final long SMALL_NODE_MAX_BYTES = 512L << 20;
 
+    /** The minimum heap of a node that is not small, and 320 MiB for code, metadata, network buffers and free blocks of malloc. */
+    private static final long MIN_JVM_BYTES = (384L + 320) << 20;
+
     @Option(names = "--name", paramLabel = "NAME", description = "Name of this node, unique in the cluster. Required.")
     private @Nullable String name;
 
@@ -223,9 +226,13 @@ public final class NodeOptions {
         return memoryBytes;
     }
 
-    /** Returns storage's share of the memory. The launcher gives the rest to the JVM: see bin/lib/node-jvm.sh. */
+    /**
+     * Returns storage's share of the memory. The launcher gives the rest to the JVM: see bin/lib/node-jvm.sh. The share is
+     * never below that of the largest small node, so only a node of 1g or more stays within its memory.
+     */
     public long getStorageMemoryBytes() {
-        return memoryBytes / 8 * 5;
+        long availableBytes = Math.max(SMALL_NODE_MAX_BYTES / 8 * 5, memoryBytes - MIN_JVM_BYTES);
+        return Math.min(memoryBytes / 8 * 5, availableBytes);
     }
 
     /** Returns the share of the memory that the limits on queues and buffers are derived from. */
