@@ -6,7 +6,7 @@ import java.time.Duration;
 /** The settings of streaming, continuous repair and tombstone purging. */
 public record RepairSettings(Streaming streaming, Polling polling, Purging purging, PacingSettings pacing) {
     public static final RepairSettings DEFAULT = new RepairSettings(
-            new Streaming(1 << 20, 64 << 20, 64 << 20, 4096, 8, 600_000_000, Duration.ofSeconds(3)),
+            new Streaming(1 << 20, 64 << 20, 64 << 20, 4096, 8, 1_250_000_000, Duration.ofSeconds(3)),
             new Polling(Duration.ofMillis(200), 64 << 20),
             new Purging(Duration.ofSeconds(15), Duration.ofSeconds(60), Duration.ofMillis(250), 8192));
 
