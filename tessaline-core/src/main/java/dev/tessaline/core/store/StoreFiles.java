@@ -31,6 +31,9 @@ public interface StoreFiles {
      */
     void readChunk(StoreFile file, long offset, int maxBytes, Callback<byte @Nullable []> callback);
 
+    /** Fails if the store still has {@code file} and finds it corrupt, which then counts like damage that a read has met. */
+    void verifyTableFile(StoreFile file, Completion completion);
+
     /** Deletes every staged file that is not among {@code files}. */
     void retainStagedFiles(List<StoreFile> files, Completion completion);
 

@@ -12,6 +12,7 @@ import dev.tessaline.server.storage.clone.ChunkIo;
 import dev.tessaline.server.storage.clone.SnapshotInstaller;
 import dev.tessaline.server.storage.clone.StagingDirectory;
 import dev.tessaline.server.storage.clone.StoreSnapshot;
+import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DiskSpace;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
@@ -97,6 +98,17 @@ final class StorageFiles implements AutoCloseable {
         }
     }
 
+    private void verifyTableFile(StoreFile file) throws IOException {
+        try {
+            snapshot.verifyTableFile(file);
+        } catch (CorruptionException e) {
+            var _ = health.reportFailure(e);
+            throw e;
+        } catch (IOException e) {
+            LOGGER.warn("Cannot verify {}, which a peer has received corrupt: {}", file.name(), e.toString());
+        }
+    }
+
     private void installSnapshot(List<StoreFile> files, RangeSet ranges, AtomicBoolean cancelled) throws IOException {
         long startNanos = System.nanoTime();
         DiskSpace.Action cancellationCheck = () -> {
@@ -154,6 +166,12 @@ final class StorageFiles implements AutoCloseable {
         @Override
         public void readChunk(StoreFile file, long offset, int maxBytes, Callback<byte @Nullable []> callback) {
             this.<byte @Nullable []>submit(chunkThreads, () -> snapshot.readChunk(file, offset, maxBytes), callback);
+        }
+
+        @Override
+        public void verifyTableFile(StoreFile file, Completion completion) {
+            submitLocked(
+                    chunkThreads, stagingLock.readLock(), () -> StorageFiles.this.verifyTableFile(file), completion);
         }
 
         @Override

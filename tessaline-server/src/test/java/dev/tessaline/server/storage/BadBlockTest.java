@@ -83,7 +83,7 @@ class BadBlockTest {
         try (DirectoryStream<Path> files = Files.newDirectoryStream(directory.resolve("records/tables"), "*.blob")) {
             for (Path file : files) {
                 try (InputStream stream = Files.newInputStream(file)) {
-                    BlobFileCheck.verifyFile(stream, Files.size(file));
+                    BlobFileCheck.verifyFile(file, stream);
                 }
             }
         }

@@ -23,6 +23,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -37,6 +39,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Copies one storage engine to another through {@link StoreFiles}. */
 class StoreCloneTest {
@@ -223,6 +227,36 @@ class StoreCloneTest {
         }
         stopped.set(true);
         writer.join();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".sst", ".blob"})
+    void aSourceThatVerifiesACorruptFileLosesOnlyTheDamagedRecords(String suffix) throws IOException {
+        source.writeAll(createRecords(0, 2000, 100));
+        source.writeAll(createRecords(2000, 100, 6000));
+        emptySourceLog(TestStore.SMALL);
+        List<KeyedValue> records = source.scanAll();
+        StoreFiles files = source.session.getFiles();
+        StoreFile file = TestStore.<List<StoreFile>>query(files::listTableFiles).stream()
+                .filter(candidate -> candidate.name().endsWith(suffix))
+                .max(Comparator.comparingLong(StoreFile::sizeBytes))
+                .orElseThrow();
+        mutate(completion -> files.verifyTableFile(file, completion));
+        assertThat(source.corruption).isNotDone();
+
+        // Damage on the disk leaves the modification time unchanged.
+        Path path = directory.resolve("source/records/tables").resolve(file.name());
+        FileTime modificationTime = Files.getLastModifiedTime(path);
+        byte[] contents = Files.readAllBytes(path);
+        contents[contents.length / 3] ^= 0x10;
+        Files.setLastModifiedTime(Files.write(path, contents, StandardOpenOption.WRITE), modificationTime);
+
+        assertThatThrownBy(() -> mutate(completion -> files.verifyTableFile(file, completion)))
+                .hasMessageContaining(file.name());
+        assertThat(source.corruption).isDone();
+        source.close();
+        source = new TestStore(directory.resolve("source"));
+        assertThat(source.scanAll()).isSubsetOf(records).hasSizeBetween(records.size() / 2, records.size() - 1);
     }
 
     private void cloneRanges(RangeSet ranges) {

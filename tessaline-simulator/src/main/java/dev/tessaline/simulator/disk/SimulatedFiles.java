@@ -78,6 +78,13 @@ final class SimulatedFiles implements StoreFiles {
                 callback);
     }
 
+    /** Simulated files are damaged only on their way. */
+    @Override
+    public void verifyTableFile(StoreFile file, Completion completion) {
+        disk.getStagingArea().countTableVerification();
+        session.readLater(() -> file, Callback.of(_ -> completion.onComplete(null), completion::onComplete));
+    }
+
     @Override
     public void retainStagedFiles(List<StoreFile> files, Completion completion) {
         mutations.submitMutation(() -> disk.getStagingArea().retainFiles(files), completion);

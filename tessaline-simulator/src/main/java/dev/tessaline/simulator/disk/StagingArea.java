@@ -18,6 +18,7 @@ public final class StagingArea {
     private final Map<StoreFile, byte[]> contentsByFile = new HashMap<>();
     private final Set<StoreFile> verifiedFiles = new HashSet<>();
     private double damageProbability = DEFAULT_DAMAGE_PROBABILITY;
+    private int tableVerificationCount;
 
     StagingArea(RandomGenerator random) {
         this.random = random;
@@ -32,6 +33,15 @@ public final class StagingArea {
         return contentsByFile.values().stream()
                 .mapToLong(contents -> contents.length)
                 .sum();
+    }
+
+    /** Returns how often peers have had this disk verify one of its own files. */
+    public int getTableVerificationCount() {
+        return tableVerificationCount;
+    }
+
+    void countTableVerification() {
+        tableVerificationCount++;
     }
 
     /** Shortens every staged file by one byte. */

@@ -192,6 +192,7 @@ class MessageFuzzTest {
             // The stores are too small for a clone.
             sendRequest(FileProtocol.CREATE_SNAPSHOT.type(), new FileProtocol.SnapshotId(1));
             sendRequest(FileProtocol.DELETE_SNAPSHOT.type(), new FileProtocol.SnapshotId(1));
+            sendRequest(FileProtocol.VERIFY_FILE.type(), new StoreFile("table-0", 1, 1));
             sendRequest(
                     FileProtocol.READ_FILE.type(),
                     new ThrottledRequest<>(

@@ -13,6 +13,7 @@ import dev.tessaline.simulator.client.Workload;
 import dev.tessaline.simulator.client.WorkloadSettings;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.disk.SimulatedDisk;
+import dev.tessaline.simulator.disk.StagingArea;
 import dev.tessaline.simulator.node.ClusterSettings;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
@@ -106,6 +107,19 @@ class StoreCloneScenariosTest {
         witnesses.forEach(witness ->
                 assertThat(getCount(witness, "streaming_sent_file_bytes")).isPositive());
         cluster.verifyFinalState();
+    }
+
+    @Test
+    void aSourceVerifiesACorruptFileOnceTheReceiverVotes() {
+        waitForStagedBytes(1);
+        StagingArea sourceFiles = findSource().getDisk().getStagingArea();
+        sourceFiles.setDamageProbability(1);
+
+        cluster.runUntil("the source verifies a file", () -> sourceFiles.getTableVerificationCount() > 0);
+
+        assertThat(getCount(receiver, "streaming_clones")).isEqualTo(1);
+        cluster.runFor(Duration.ofMinutes(2));
+        assertThat(sourceFiles.getTableVerificationCount()).isEqualTo(1);
     }
 
     @Test

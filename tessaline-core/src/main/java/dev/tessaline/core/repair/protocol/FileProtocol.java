@@ -5,6 +5,7 @@ import dev.tessaline.core.messaging.RpcMethod;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Arguments;
 import dev.tessaline.core.store.StoreFile;
+import dev.tessaline.core.wire.Empty;
 import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
@@ -29,6 +30,10 @@ public final class FileProtocol {
                     Lane.BULK,
                     ThrottledRequest.createDecoder(FileChunkRequest::decode),
                     ThrottledReply.createDecoder(FileChunk::decode));
+
+    /** Has the source verify a file that has arrived corrupt. It does not reply if it finds damage, but restarts. */
+    public static final RpcMethod<StoreFile, Empty> VERIFY_FILE =
+            new RpcMethod<>(139, Lane.BULK, StoreFile::decode, Empty::decode);
 
     private FileProtocol() {}
 

@@ -107,7 +107,10 @@ public final class FilePull {
         } else if (offset < file.sizeBytes()) {
             requestChunk(file, offset);
         } else {
-            verifyFile(file, () -> repeatFile(file));
+            verifyFile(file, () -> {
+                context.corruptFiles().addReport(session.getPeer(), file, session.getRanges());
+                repeatFile(file);
+            });
         }
     }
 

@@ -25,6 +25,7 @@ public record PullContext(
         StreamingRate rate,
         Throttle receiveThrottle,
         Throttle loadThrottle,
+        CorruptFileReporter corruptFiles,
         PullMetrics metrics) {
     public static PullContext create(
             RepairSettings.Streaming settings,
@@ -44,6 +45,7 @@ public record PullContext(
                 rate,
                 new Throttle(environment, settings.maxConcurrentChunks(), rate, copy.getStore()::isBacklogged),
                 new Throttle(environment, settings.maxConcurrentChunks(), rate, () -> false),
+                new CorruptFileReporter(environment.loop(), peers, copy),
                 PullMetrics.register(environment.metrics()));
     }
 

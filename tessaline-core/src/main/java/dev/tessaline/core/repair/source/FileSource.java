@@ -15,6 +15,7 @@ import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.StoreFile;
 import dev.tessaline.core.store.StoreFiles;
+import dev.tessaline.core.wire.Empty;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -55,6 +56,13 @@ public final class FileSource {
             deleteSnapshot(id);
             reply.accept(id);
         });
+        rpc.register(
+                FileProtocol.VERIFY_FILE,
+                (_, file, reply) -> files.verifyTableFile(file, failure -> {
+                    if (failure == null) {
+                        reply.accept(Empty.INSTANCE);
+                    }
+                }));
         throttledServer.register(
                 FileProtocol.READ_FILE, (request, _, permit, reply) -> readChunk(request, permit, reply));
     }

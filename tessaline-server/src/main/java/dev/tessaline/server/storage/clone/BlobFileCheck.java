@@ -1,11 +1,14 @@
 package dev.tessaline.server.storage.clone;
 
 import dev.tessaline.server.storage.cold.RocksLogFile;
+import dev.tessaline.server.storage.directory.CorruptionException;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.zip.CRC32C;
 
 /**
@@ -28,6 +31,7 @@ public final class BlobFileCheck {
     private static final int FOOTER_BYTES = 32;
     private static final int BUFFER_BYTES = 64 << 10;
 
+    private final Path file;
     private final DataInputStream input;
     private final byte[] buffer = new byte[BUFFER_BYTES];
     private long offset;
@@ -35,12 +39,15 @@ public final class BlobFileCheck {
     /** Whether a record without a key stands for several that a bad block has cost. */
     private boolean hasFiller;
 
-    private BlobFileCheck(InputStream stream) {
+    private BlobFileCheck(Path file, InputStream stream) {
+        this.file = file;
         input = new DataInputStream(stream);
     }
 
-    public static void verifyFile(InputStream stream, long sizeBytes) throws IOException {
-        var check = new BlobFileCheck(stream);
+    /** Throws {@link CorruptionException} if {@code stream}, which has the contents of {@code file}, is invalid. */
+    public static void verifyFile(Path file, InputStream stream) throws IOException {
+        long sizeBytes = Files.size(file);
+        var check = new BlobFileCheck(file, stream);
         check.verifyHeader();
         long recordCount = 0;
         for (; check.offset < sizeBytes - FOOTER_BYTES; recordCount++) {
@@ -103,7 +110,7 @@ public final class BlobFileCheck {
 
     private void check(boolean valid, String partName) throws IOException {
         if (!valid) {
-            throw new IOException("the %s that ends at offset %d is invalid".formatted(partName, offset));
+            throw new CorruptionException(file, "the %s that ends at offset %d is invalid".formatted(partName, offset));
         }
     }
 }

@@ -2,6 +2,8 @@ package dev.tessaline.server.storage.clone;
 
 import static dev.tessaline.server.storage.directory.DirectIo.BLOCK_BYTES;
 
+import dev.tessaline.server.storage.cold.TableFileCheck;
+import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DirectIo;
 import java.io.IOException;
 import java.io.InputStream;
@@ -81,6 +83,17 @@ public record ChunkIo(boolean directIo) {
                 return chunk.hasRemaining();
             }
         };
+    }
+
+    /** Throws {@link CorruptionException} if a checksum within the table or blob {@code file} is wrong. */
+    void verifyTableOrBlob(Path file) throws IOException {
+        if (file.toString().endsWith(".blob")) {
+            try (InputStream stream = openStream(file)) {
+                BlobFileCheck.verifyFile(file, stream);
+            }
+        } else {
+            TableFileCheck.verifyFile(file, directIo);
+        }
     }
 
     private static ByteBuffer getBuffer(int sizeBytes) {

@@ -2,7 +2,6 @@ package dev.tessaline.server.storage.clone;
 
 import dev.tessaline.core.store.StoreFile;
 import dev.tessaline.server.storage.cold.RocksLogFile;
-import dev.tessaline.server.storage.cold.TableFileCheck;
 import dev.tessaline.server.storage.directory.Directories;
 import java.io.IOException;
 import java.io.InputStream;
@@ -80,12 +79,8 @@ public record StagingDirectory(ChunkIo io, Path directory) {
             }
         } else if (SnapshotInstaller.isManifest(file.name())) {
             new RocksLogFile(getPath(file)).checkValidUpTo(file.sizeBytes());
-        } else if (file.isBlobFile()) {
-            try (InputStream stream = io.openStream(getPath(file))) {
-                BlobFileCheck.verifyFile(stream, file.sizeBytes());
-            }
         } else {
-            TableFileCheck.verifyFile(getPath(file), io.directIo());
+            io.verifyTableOrBlob(getPath(file));
         }
     }
 }

@@ -1,6 +1,7 @@
 package dev.tessaline.server.storage.clone;
 
 import dev.tessaline.core.store.StoreFile;
+import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.Directories;
 import dev.tessaline.server.storage.directory.DiskSpace;
 import dev.tessaline.server.storage.directory.IoFutures;
@@ -78,6 +79,23 @@ public record StoreSnapshot(RecordDatabase records, ChunkIo io, Path directory, 
             }
         }
         return null;
+    }
+
+    /** Throws {@link CorruptionException} if the tables have {@code file}, and a checksum in it is wrong. */
+    public void verifyTableFile(StoreFile file) throws IOException {
+        Path path = records.cold().getDirectory().resolve(file.name());
+        if (!isTableOrBlob(path) || !file.equals(describeFile(path))) {
+            return;
+        }
+        try {
+            io.verifyTableOrBlob(path);
+        } catch (IOException e) {
+            // RocksDB truncates a file that a compaction has replaced meanwhile.
+            if (file.equals(describeFile(path))
+                    && records.cold().listLiveFiles().contains(path)) {
+                throw e;
+            }
+        }
     }
 
     private Path getLinkDirectory() {

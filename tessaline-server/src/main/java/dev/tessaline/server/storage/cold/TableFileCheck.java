@@ -1,5 +1,6 @@
 package dev.tessaline.server.storage.cold;
 
+import dev.tessaline.server.storage.directory.CorruptionException;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.rocksdb.BlockBasedTableConfig;
@@ -8,6 +9,7 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
+import org.rocksdb.Status;
 
 /** Verifies a table file that belongs to no open database. */
 public final class TableFileCheck {
@@ -30,7 +32,10 @@ public final class TableFileCheck {
             reader.open(file.toString());
             reader.verifyChecksum();
         } catch (RocksDBException e) {
-            throw new IOException(e.getMessage(), e);
+            boolean corrupt = e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption;
+            throw corrupt
+                    ? new CorruptionException(file, String.valueOf(e.getMessage()))
+                    : new IOException(e.getMessage(), e);
         }
     }
 }
