@@ -104,17 +104,20 @@ public class RebuildCommand extends RepairBenchmark implements Callable<Integer>
         long startCpuNanos = nodes.getCpuNanos();
         var diskUsage = new DiskUsageSampler(node.getDataDirectory());
         try (diskUsage) {
-            nodes.waitUntilSettled(TIMEOUT);
+            Polling.waitUntil("every node reports three copies", TIMEOUT, () -> hasThreeCopies(nodes, node));
         }
         double seconds = (double) (System.nanoTime() - startNanos) / 1e9;
+        long cpuNanos = nodes.getCpuNanos() - startCpuNanos;
+        nodes.waitUntilSettled(TIMEOUT);
         System.out.printf(
-                "%s: %.1f GB in %.1f s, %.0f MB/s; CPU of all nodes %.2f s/GB; %.0f MB of files and %.0f MB of records; "
-                        + "peak memory %d MiB, of a witness %d; peak disk space %d MB%n",
+                "%s: %.1f GB in %.1f s, %.0f MB/s; ready after %.1f s; CPU of all nodes %.2f s/GB; %.0f MB of files and "
+                        + "%.0f MB of records; peak memory %d MiB, of a witness %d; peak disk space %d MB%n",
                 name,
                 dataBytes / 1e9,
                 seconds,
                 dataBytes / 1e6 / seconds,
-                (double) (nodes.getCpuNanos() - startCpuNanos) / dataBytes,
+                (double) (System.nanoTime() - startNanos) / 1e9,
+                (double) cpuNanos / dataBytes,
                 fetchMetric(node, "received_file_bytes_total") / 1e6,
                 fetchMetric(node, "received_bytes_total") / 1e6,
                 node.readPeakResidentBytes() >> 20,
@@ -123,6 +126,19 @@ public class RebuildCommand extends RepairBenchmark implements Callable<Integer>
                                 nodes.getNode(2).readPeakResidentBytes())
                         >> 20,
                 diskUsage.getPeakBytes() / 1_000_000);
+    }
+
+    private static boolean hasThreeCopies(LocalCluster nodes, NodeProcess receiver)
+            throws IOException, InterruptedException {
+        receiver.checkNotCrashed();
+        for (NodeProcess node : nodes.getNodes()) {
+            if (NodeHttp.fetchStatus(node.getAddress())
+                    .filter(status -> status.unavailableRanges() == 0 && status.underReplicatedRanges() == 0)
+                    .isEmpty()) {
+                return false;
+            }
+        }
+        return fetchMetric(receiver, "transfers") == 0;
     }
 
     /** The CPU time of the preload's compactions would count as that of the first rebuild. */

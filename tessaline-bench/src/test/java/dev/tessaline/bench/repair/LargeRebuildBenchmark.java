@@ -42,6 +42,8 @@ final class LargeRebuildBenchmark extends RebuildCommand {
     void prepareNodes(LocalCluster nodes) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         dataset = new TableDataset(createTableWorkload());
+        // Without saved cursors, the nodes would compare all keys after their restart.
+        waitUntilRepaired(nodes);
         for (NodeProcess node : nodes.getNodes()) {
             node.terminate();
         }
