@@ -33,6 +33,8 @@ public final class ThreadPlacement implements Closeable {
             "storage-compact",
             "storage-scan",
             "storage-load",
+            "storage-file",
+            "storage-clone",
             "storage-mainten",
             "backup-");
 
