@@ -114,6 +114,29 @@ class StoreCloneIT {
         }
     }
 
+    @Test
+    void aReceiverAndItsWitnessesStayWithinTheirMemory() throws Exception {
+        // 850 MB of values fill the log and the caches.
+        var workload = new Workload(200_000, 0.5, 0, 0.99, 512, 0.3, 1, 0, 1, 45_000, 16_384, 0, 0, 0);
+        var settings = new ClusterSettings(directory, "1g", List.of(), List.of("--max-warm-up-ms=0"), "");
+        try (LocalCluster cluster = LocalCluster.start(settings, 3);
+                RespDriver driver = connectToWitnesses(cluster);
+                var generator = new LoadGenerator(driver, workload, LoadSettings.createDefault(1))) {
+            generator.preloadKeys();
+            NodeProcess receiver = cluster.getNode(2);
+            receiver.kill();
+            receiver.deleteData();
+
+            receiver.start();
+            cluster.waitUntilSettled(TIMEOUT);
+
+            assertThat(fetchCount(receiver, "clones")).isEqualTo(1);
+            for (NodeProcess node : cluster.getNodes()) {
+                assertThat(node.readPeakResidentBytes()).as("%s", node).isLessThan(1L << 30);
+            }
+        }
+    }
+
     private static RespDriver connectToWitnesses(LocalCluster cluster) throws IOException {
         return RespDriver.connect(
                 cluster.getAddresses().subList(0, 2), RespSettings.DEFAULT.withRouting(RespSettings.Routing.PLAIN));

@@ -4,6 +4,7 @@ import dev.tessaline.core.health.Problem;
 import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.runtime.EventLog;
 import dev.tessaline.server.storage.directory.ResourceScope;
+import dev.tessaline.server.system.CLibrary;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -105,6 +106,7 @@ final class WarmUp implements Closeable {
                 LockSupport.parkNanos(Math.min(delay.toNanos(), maxDuration.toNanos()));
                 if (!cancelled && condition.getAsBoolean()) {
                     runTarget();
+                    CLibrary.trimHeap();
                 }
             } finally {
                 finished.complete(true);

@@ -11,6 +11,7 @@ import dev.tessaline.server.storage.directory.IoFutures;
 import dev.tessaline.server.storage.directory.ResourceScope;
 import dev.tessaline.server.storage.format.LogChange;
 import dev.tessaline.server.storage.records.RecordDatabase;
+import dev.tessaline.server.system.CLibrary;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,7 +26,8 @@ import java.util.concurrent.Executor;
 /**
  * Makes the staged files of a snapshot the tables of an empty store. It opens links to them as a second cold store,
  * applies the source's log, erases what is outside {@code ranges}, and then replaces the tables in one atomic step. The
- * staged files are not changed, so a failure or a crash costs no transfer. The method blocks.
+ * staged tables are not changed, so a failure or a crash costs no transfer of them. Change files belong to one snapshot,
+ * and are deleted once they are applied. The method blocks.
  *
  * @param cancellationCheck ends the installation by throwing
  */
@@ -53,12 +55,15 @@ public record SnapshotInstaller(
                     .sorted(Comparator.comparing(StoreFile::name))
                     .toList()) {
                 staging.readChanges(file, payload -> applyChanges(ChangeFile.decodeChanges(payload), clone));
+                Files.delete(staging.getPath(file));
             }
             // The source may hold old copies of other ranges, whose deletions have been purged.
             clone.eraseRanges(ranges.complement(), 0, 0);
             clone.flush();
             IoFutures.runOn(checkpointThread, () -> replaceTables(clone, openClone));
         }
+        // The clone's memtables were larger than those of the node will be.
+        CLibrary.trimHeap();
     }
 
     private void linkTables(List<StoreFile> files, Path directory) throws IOException {
