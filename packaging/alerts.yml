@@ -155,3 +155,10 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The last complete backup began {{ $value | humanizeDuration }} ago."
+
+      - alert: TessalineBackupOverdue
+        expr: max(tessaline_last_backup_timestamp_seconds) == 0
+        for: 36h
+        labels: {severity: warning, last_backup: none}
+        annotations:
+          summary: "No backup of this cluster has ever completed."

@@ -10,12 +10,14 @@ import dev.tessaline.bench.cluster.LoopbackHosts;
 import dev.tessaline.bench.cluster.Polling;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The exit codes of single processes, which need no cluster. */
 class ExitCodeIT {
@@ -29,6 +31,29 @@ class ExitCodeIT {
     @Test
     void helpWithoutOperandsSucceeds() throws Exception {
         assertThat(runTessaline("set", "-h").assertSuccess()).contains("Usage: tessaline set");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TESSALINE_JAVA_OPTS", "JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS"})
+    void optionsOfANodeNeitherBreakACommandNorReachItsOutput(String variable) throws Exception {
+        String options =
+                "-XX:+UseG1GC -Xms4g -Xlog:gc -javaagent:/missing.jar -Dcom.sun.management.jmxremote.port=invalid";
+
+        ProgramResult result = runProgram("env", variable + "=" + options, Commands.getLauncher(), "--version");
+
+        assertThat(result.assertSuccess()).matches("tessaline \\S+");
+    }
+
+    @Test
+    void warningsOfTheJvmGoToStandardError() throws Exception {
+        ProgramResult result = runProgram(
+                "env",
+                "TESSALINE_COMMAND_JAVA_OPTS=-XX:NewSize=64m -XX:MaxNewSize=32m",
+                Commands.getLauncher(),
+                "--version");
+
+        assertThat(result.assertSuccess()).matches("tessaline \\S+");
+        assertThat(result.errors()).contains("[warning]", "NewSize");
     }
 
     @Test
@@ -54,7 +79,7 @@ class ExitCodeIT {
     }
 
     @Test
-    void nodeStopsWhileItsListenNameDoesNotResolve(@TempDir Path directory) throws Exception {
+    void nodeIgnoresSighupAndStopsWhileItsListenNameDoesNotResolve(@TempDir Path directory) throws Exception {
         Path logFile = directory.resolve("node.log");
         ProcessBuilder builder = Commands.createBuilder(List.of(
                         Commands.getLauncher(),
@@ -76,6 +101,10 @@ class ExitCodeIT {
                     TIMEOUT,
                     () -> Files.readString(logFile).contains("does not resolve"));
 
+            runProgram("bash", "-c", "kill -HUP " + process.pid()).assertSuccess();
+            assertThat(process.waitFor(Duration.ofMillis(500)))
+                    .as("the node exited at SIGHUP")
+                    .isFalse();
             process.destroy();
 
             assertThat(process.waitFor(TIMEOUT)).as("the node exited").isTrue();

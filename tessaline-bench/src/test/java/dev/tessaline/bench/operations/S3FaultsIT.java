@@ -1,6 +1,7 @@
 package dev.tessaline.bench.operations;
 
 import static dev.tessaline.bench.operations.ProgramResult.formatHostFlag;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.bench.cluster.ClusterSettings;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
@@ -142,6 +144,32 @@ class S3FaultsIT {
 
         assertThat(createAndVerifyBackup().errors()).doesNotContain("warning");
         assertThat(stalled).isTrue();
+    }
+
+    @Test
+    void everyTransferIsRepeatedAfterItBreaksMidway() throws Exception {
+        Set<String> brokenRequests = ConcurrentHashMap.newKeySet();
+        server.interceptor = exchange -> {
+            String method = exchange.getRequestMethod();
+            if (!brokenRequests.add(method + " " + exchange.getRequestURI())) {
+                return false;
+            }
+            if (method.equals("PUT")) {
+                exchange.getRequestBody().skipNBytes(1);
+            } else {
+                exchange.sendResponseHeaders(200, 1000);
+                exchange.getResponseBody().write("<ListBucketResult><Contents>".getBytes(US_ASCII));
+                exchange.getResponseBody().flush();
+            }
+            throw new IOException("the server closes the connection");
+        };
+
+        assertThat(createAndVerifyBackup().errors()).doesNotContain("warning");
+
+        assertThat(String.join("\n", brokenRequests))
+                .containsPattern("PUT .*\\.data")
+                .containsPattern("GET .*\\.data")
+                .contains("list-type", "lifecycle");
     }
 
     @Test

@@ -33,6 +33,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -49,6 +50,9 @@ public final class HttpServer implements Closeable {
     private static final long CONNECTION_TIMEOUT_SECONDS = 10;
     /** {@code /check-stop} can name a whole rack of a large cluster. */
     private static final int MAX_REQUEST_LINE_BYTES = 64 << 10;
+
+    /** HAProxy's health check sends OPTIONS, by default for the root. */
+    private static final Set<HttpMethod> METHODS = Set.of(HttpMethod.GET, HttpMethod.HEAD, HttpMethod.OPTIONS);
 
     private static final String CONTENT_SECURITY_POLICY = "default-src 'self'; frame-ancestors 'none'";
 
@@ -106,11 +110,11 @@ public final class HttpServer implements Closeable {
         if (request.decoderResult().isFailure()) {
             sendResponse(
                     channel, createResponse(HttpContent.ofText(HttpResponseStatus.BAD_REQUEST, "malformed request")));
-        } else if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
+        } else if (!METHODS.contains(request.method())) {
             sendResponse(
                     channel,
-                    createResponse(
-                            HttpContent.ofText(HttpResponseStatus.METHOD_NOT_ALLOWED, "method must be GET or HEAD")));
+                    createResponse(HttpContent.ofText(
+                            HttpResponseStatus.METHOD_NOT_ALLOWED, "method must be GET, HEAD or OPTIONS")));
         } else if (request.uri().startsWith("/check-stop?")) {
             // Ignoring the query would answer for this node instead of the intended ones.
             sendResponse(
@@ -118,7 +122,9 @@ public final class HttpServer implements Closeable {
                     createResponse(HttpContent.ofText(
                             HttpResponseStatus.BAD_REQUEST, "pass the nodes as /check-stop/NAME,NAME")));
         } else {
-            String path = new QueryStringDecoder(request.uri()).rawPath();
+            boolean defaultHealthCheck =
+                    request.method().equals(HttpMethod.OPTIONS) && request.uri().equals("/");
+            String path = defaultHealthCheck ? "/ready" : new QueryStringDecoder(request.uri()).rawPath();
             boolean computing = waitersByPath.containsKey(path);
             waitersByPath
                     .computeIfAbsent(path, _ -> new DefaultChannelGroup(loop.next()))
@@ -160,7 +166,7 @@ public final class HttpServer implements Closeable {
                 .set(HttpHeaderNames.CONTENT_TYPE, content.contentType())
                 .set(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes())
                 .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
-                .set(HttpHeaderNames.ALLOW, "GET, HEAD")
+                .set(HttpHeaderNames.ALLOW, "GET, HEAD, OPTIONS")
                 .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                 .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
                 .set("x-content-type-options", "nosniff");

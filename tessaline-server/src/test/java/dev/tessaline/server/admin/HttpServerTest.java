@@ -15,6 +15,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HttpServerTest {
     private final BlockingQueue<CompletableFuture<HttpContent>> computations = new LinkedBlockingQueue<>();
@@ -62,6 +64,17 @@ class HttpServerTest {
     void pathCanNameAWholeRack() throws IOException {
         assertThat(fetchPath("/check-stop/" + ("n".repeat(63) + ",").repeat(334)))
                 .contains("length 21388");
+    }
+
+    /** The content names the length of its path, which is 6 for /ready. */
+    @ParameterizedTest
+    @CsvSource({"OPTIONS /ready, length 6", "OPTIONS /, length 6", "POST /ready, 405 Method Not Allowed"})
+    void healthCheckOfHaproxyGetsTheReadiness(String request, String expectedText) throws IOException {
+        try (var socket = new Socket(address.getAddress(), address.getPort())) {
+            socket.getOutputStream().write((request + " HTTP/1.0\r\n\r\n").getBytes(UTF_8));
+
+            assertThat(readResponse(socket)).contains(expectedText);
+        }
     }
 
     private String fetchPath(String path) throws IOException {

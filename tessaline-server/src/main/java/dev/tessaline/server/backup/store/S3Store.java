@@ -1,7 +1,7 @@
 package dev.tessaline.server.backup.store;
 
 import java.io.ByteArrayInputStream;
-import java.io.EOFException;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
@@ -22,6 +23,7 @@ import software.amazon.awssdk.checksums.DefaultChecksumAlgorithm;
 import software.amazon.awssdk.checksums.SdkChecksum;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.profiles.ProfileFile;
@@ -71,6 +73,8 @@ final class S3Store implements ObjectStore {
                                 .backoffStrategy(BACKOFF)
                                 .throttlingBackoffStrategy(BACKOFF)
                                 .circuitBreakerEnabled(false)
+                                // That is how a listing fails if its reply breaks off.
+                                .retryOnExceptionOrCauseInstanceOf(XMLStreamException.class)
                                 .build()))
                 .endpointOverride(URI.create(access.endpoint()))
                 .forcePathStyle(!access.virtualHosted())
@@ -178,10 +182,14 @@ final class S3Store implements ObjectStore {
         }
     }
 
-    private static byte[] readBody(GetObjectResponse response, InputStream body) throws IOException {
+    /** The SDK does not repeat a request after an {@link IOException} of this method. */
+    private static byte[] readBody(GetObjectResponse response, InputStream body) {
         byte[] contents = new byte[Math.toIntExact(response.contentLength())];
-        if (body.readNBytes(contents, 0, contents.length) < contents.length) {
-            throw new EOFException("the reply ended before its %d bytes".formatted(contents.length));
+        try {
+            new DataInputStream(body).readFully(contents);
+        } catch (IOException failure) {
+            throw RetryableException.create(
+                    "the reply broke off before its %d bytes: %s".formatted(contents.length, failure), failure);
         }
         return contents;
     }
