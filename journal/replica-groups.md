@@ -130,3 +130,9 @@ Computed from the token map, except the last row, which is simulated with comple
 | The same after 50 joins and then 20 leaves | 1.10 | 1.057-1.086, 1.065-1.097 | |
 | Nodes that share over 5% of their data beyond 16 peers, after five years from 400 | 0 | **1** of 580, and 2.7% in the worst week | |
 | Bytes streamed over data moved, 10 joiners in one rack at once | 1.2 | 1.00 | |
+
+## The cost of a plan
+
+`VacancyPlanner` runs on the control loop at each change of the token map. It rebuilt a tree of the rack's tokens after each move, which took 0.4, 1.7-2.2 and 3.3-3.7 s for 20, 100 and 333 vacancies in a rack of 1,000.
+`TokenSetRing` sorts the tokens of all sets once, and measures a selection in one pass: 20-33, 29-63 and 57-70 ms, in three calls each on a busy machine. It adds the shares in the same order, so nodes of both releases compute the same plan, as they did for those inputs.
+The first use of the layout in a process takes another second at that size.

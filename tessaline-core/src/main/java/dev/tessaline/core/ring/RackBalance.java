@@ -1,15 +1,8 @@
 package dev.tessaline.core.ring;
 
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Measures how evenly token sets divide a rack's data. Pure functions. */
@@ -30,32 +23,15 @@ public final class RackBalance {
         int totalWeight = weights.stream().mapToInt(Integer::intValue).sum();
         if (totalWeight <= MAX_UNCHECKED_WEIGHT
                 || (totalWeight <= TokenLayout.MAX_SET_COUNT
-                        && computeMaxShareRatio(createRack(weights)) <= MAX_SHARE_RATIO)) {
+                        && new TokenSetRing(TokenSets.MAX_TOKENS_PER_SET, totalWeight)
+                                        .computeMaxShareRatio(createRack(weights))
+                                <= MAX_SHARE_RATIO)) {
             return Optional.empty();
         }
         return Optional.of(
                 ("the --weight values of rack %s add up to %d, which cannot divide %d hash slots within %.2f of"
                                 + " each node's fair share; use smaller weights, with a total of at most %d")
                         .formatted(rackName, totalWeight, KeyTokens.SLOT_COUNT, MAX_SHARE_RATIO, MAX_UNCHECKED_WEIGHT));
-    }
-
-    /** Returns the highest share over the fair share, in a rack with one node for each element of {@code rack}. */
-    static double computeMaxShareRatio(Collection<TokenSets> rack) {
-        NavigableMap<Long, TokenSets> holdersByToken = new TreeMap<>();
-        rack.forEach(sets ->
-                Arrays.stream(sets.computeTokens(NodeId.NONE)).forEach(token -> holdersByToken.put(token, sets)));
-        Map<TokenSets, Double> sharesPerWeight = new HashMap<>();
-        double previousToken = (double) holdersByToken.lastKey() - 0x1p64;
-        for (Map.Entry<Long, TokenSets> entry : holdersByToken.entrySet()) {
-            double token = (double) entry.getKey();
-            sharesPerWeight.merge(
-                    entry.getValue(),
-                    (token - previousToken) * 0x1p-64 / entry.getValue().getWeight(),
-                    Double::sum);
-            previousToken = token;
-        }
-        return Collections.max(sharesPerWeight.values())
-                * rack.stream().mapToInt(TokenSets::getWeight).sum();
     }
 
     private static List<TokenSets> createRack(List<Integer> weights) {

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which vacancies of a rack do not wait for a joiner. The holder of the rack's highest set moves to a vacancy if that
@@ -26,6 +27,8 @@ public final class VacancyPlanner {
     private final Map<Integer, Set<Integer>> otherRacksByIndex = new HashMap<>();
     private final Set<Integer> leavingIndexes = new HashSet<>();
     private boolean selectionPending;
+    /** A move only lowers an index, so the ring of the first check covers all later ones. */
+    private @Nullable TokenSetRing ring;
 
     private VacancyPlanner() {}
 
@@ -82,7 +85,10 @@ public final class VacancyPlanner {
     }
 
     private boolean isUnbalanced() {
-        return RackBalance.computeMaxShareRatio(setsById.values()) > RackBalance.MAX_SHARE_RATIO;
+        if (ring == null) {
+            ring = new TokenSetRing(setsById.values().iterator().next().tokenLimit(), holdersByIndex.lastKey() + 1);
+        }
+        return ring.computeMaxShareRatio(setsById.values()) > RackBalance.MAX_SHARE_RATIO;
     }
 
     private int countOtherRacks(int index) {
