@@ -15,17 +15,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A RESP2 connection that never resends a command. Confined to one thread. */
-final class BlockingConnection implements Closeable {
+public final class BlockingConnection implements Closeable {
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
     private static final int READ_TIMEOUT_MILLIS = 20_000;
 
-    record ErrorReply(String code) {}
+    public record ErrorReply(String code) {}
 
     private final Socket socket = new Socket();
     private final DataInputStream input;
     private final OutputStream output;
 
-    BlockingConnection(NodeAddress address) throws IOException {
+    public BlockingConnection(NodeAddress address) throws IOException {
         socket.connect(new InetSocketAddress(address.host(), address.port()), CONNECT_TIMEOUT_MILLIS);
         socket.setSoTimeout(READ_TIMEOUT_MILLIS);
         socket.setTcpNoDelay(true);
@@ -33,7 +33,7 @@ final class BlockingConnection implements Closeable {
         output = new BufferedOutputStream(socket.getOutputStream());
     }
 
-    void writeCommand(String name, List<?> arguments) throws IOException {
+    public void writeCommand(String name, List<?> arguments) throws IOException {
         writeLine("*" + (arguments.size() + 1));
         writeArgument(name);
         for (Object argument : arguments) {
@@ -42,8 +42,7 @@ final class BlockingConnection implements Closeable {
     }
 
     /** Sends the buffered commands, and returns a byte array, a string, a list, an {@link ErrorReply} or null. */
-    @Nullable
-    Object readReply() throws IOException {
+    public @Nullable Object readReply() throws IOException {
         output.flush();
         char type = (char) input.readUnsignedByte();
         String line = readLine();

@@ -5,6 +5,7 @@ import dev.tessaline.bench.backup.BackupBenchCommand;
 import dev.tessaline.bench.colddata.ColdDataCommand;
 import dev.tessaline.bench.compare.CompareCommand;
 import dev.tessaline.bench.compare.RatesCommand;
+import dev.tessaline.bench.counters.CountersCommand;
 import dev.tessaline.bench.jmh.MicrobenchmarkCommand;
 import dev.tessaline.bench.load.Workload;
 import dev.tessaline.bench.load.WorkloadOptions;
@@ -44,6 +45,7 @@ import picocli.CommandLine.Option;
             MergeCommand.class,
             CompareCommand.class,
             RatesCommand.class,
+            CountersCommand.class,
             ColdDataCommand.class,
             CatchUpCommand.class,
             StreamingCommand.class,

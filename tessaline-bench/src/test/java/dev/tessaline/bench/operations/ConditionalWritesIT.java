@@ -103,6 +103,22 @@ class ConditionalWritesIT {
     }
 
     @Test
+    void counterBenchmarkAccountsForEveryIncrement() throws Exception {
+        String output = ProgramResult.runTessaline(
+                        "bench",
+                        "counters",
+                        ProgramResult.formatHostFlag(cluster.getNode(0)),
+                        "--connections=4",
+                        "--pipeline=8",
+                        "--keys=1500",
+                        "--warm-up=0",
+                        "--duration=1")
+                .assertSuccess();
+
+        assertThat(output).contains(" 0 errors").containsPattern("sum to ([1-9]\\d*), after \\1 successful");
+    }
+
+    @Test
     void raceForAnAbsentKeyHasOneWinner() throws Exception {
         for (int round = 0; round < ROUND_COUNT; round++) {
             String key = "order:" + round;
