@@ -1,5 +1,6 @@
 package dev.tessaline.server.client;
 
+import java.io.BufferedOutputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -21,9 +22,10 @@ final class WriteTimeoutSocket extends Socket {
 
     private volatile boolean timedOut;
 
+    /** The stream is buffered, because each step costs a timer here, and a round of messages at the node that reads it. */
     @Override
     public OutputStream getOutputStream() throws IOException {
-        return new FilterOutputStream(super.getOutputStream()) {
+        var steps = new FilterOutputStream(super.getOutputStream()) {
             @Override
             public void write(byte[] bytes, int offset, int length) throws IOException {
                 for (int writtenBytes = 0; writtenBytes < length; writtenBytes += STEP_BYTES) {
@@ -31,6 +33,7 @@ final class WriteTimeoutSocket extends Socket {
                 }
             }
         };
+        return new BufferedOutputStream(steps, STEP_BYTES);
     }
 
     private void writeStep(OutputStream output, byte[] bytes, int offset, int length) throws IOException {

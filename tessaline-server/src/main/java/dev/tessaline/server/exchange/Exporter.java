@@ -92,11 +92,7 @@ public final class Exporter {
         int pageCount = 0;
         try (RetryingPipeline pipeline = settings.createPipeline(connectionIndex)) {
             for (Optional<TokenRange> range = ranges.take(); range.isPresent(); range = ranges.take()) {
-                List<List<byte[]>> reads = scanPage(pipeline, range.get());
-                for (int start = 0; start < reads.size(); start += ParallelPipelines.BATCH_COMMAND_COUNT) {
-                    int end = Math.min(reads.size(), start + ParallelPipelines.BATCH_COMMAND_COUNT);
-                    pipeline.executeCommands(reads.subList(start, end), this::writeRecord);
-                }
+                pipeline.executeCommands(scanPage(pipeline, range.get()), this::writeRecord);
                 pageCount++;
             }
         }

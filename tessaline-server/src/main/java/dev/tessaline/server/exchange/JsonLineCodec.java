@@ -106,12 +106,15 @@ final class JsonLineCodec {
     /** Parses {@code line}, or throws {@link IllegalArgumentException} with a message for the operator. */
     static ExportedRecord decodeLine(String line) {
         var hash = new HashFields(HashFields.NO_TIME);
+        JsonReader reader = new JsonReader(new StringReader(line));
         Map<String, String> fields;
         try {
-            fields = readFields(line, hash);
+            fields = readFields(reader, hash);
         } catch (IOException | IllegalStateException failure) {
             throw new IllegalArgumentException(
-                    "expected one valid JSON object per line, such as {\"key\":\"k\",\"value\":\"v\"}", failure);
+                    "expected one valid JSON object per line, such as {\"key\":\"k\",\"value\":\"v\"}; the error is at or after %.100s"
+                            .formatted(reader.getPath()),
+                    failure);
         }
         if (!hash.isEmpty()
                 && Stream.of(VALUE, VALUE + BASE64_SUFFIX, EVENT_TIME).anyMatch(fields::containsKey)) {
@@ -151,8 +154,7 @@ final class JsonLineCodec {
     }
 
     /** Returns the members of the line's object, and adds the fields of its hash to {@code hash}. */
-    private static Map<String, String> readFields(String line, HashFields hash) throws IOException {
-        JsonReader reader = new JsonReader(new StringReader(line));
+    private static Map<String, String> readFields(JsonReader reader, HashFields hash) throws IOException {
         reader.setStrictness(Strictness.STRICT);
         Map<String, String> fields = readObject(reader, RECORD_MEMBERS, hash);
         // In strict mode this throws if anything follows the object.

@@ -29,6 +29,7 @@ final class JsonLinesReader {
             "BZh", describeCompression("bzip2", "bunzip2 -c"),
             "\004\"M\030", describeCompression("lz4", "lz4 -dc"),
             "PK\003\004", describeCompression("zip", "unzip -p"),
+            "[", "expected one valid JSON object per line, got an array; use \"jq -c '.[]' FILE | tessaline import\"",
             "\377\376", "the text is UTF-16; save the file as UTF-8",
             "\376\377", "the text is UTF-16; save the file as UTF-8");
 

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -23,14 +22,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Spreads single-key commands over several connections, each with its own thread. A key always uses the same
- * connection, so its commands stay in order. Each connection has one batch running and one being filled, which bounds
- * memory. One thread submits the commands.
+ * connection, so its commands stay in order. Each connection has one batch running, one queued and one being filled,
+ * which bounds memory. One thread submits the commands.
  */
 final class ParallelPipelines implements AutoCloseable {
     private static final int BATCH_BYTES = 256 << 10;
-
-    /** The default eight connections then use half of the requests that a congested data loop admits, and clients keep the rest. */
-    static final int BATCH_COMMAND_COUNT = 128;
 
     private final List<Worker> workers = new ArrayList<>();
     private final ReplyHandler handler;
@@ -66,7 +62,7 @@ final class ParallelPipelines implements AutoCloseable {
             worker.startBatch();
         }
         for (Worker worker : workers) {
-            worker.awaitBatch();
+            worker.awaitBatches(0);
         }
     }
 
@@ -82,7 +78,7 @@ final class ParallelPipelines implements AutoCloseable {
         // connection could overwrite the retry of the later one.
         private final Map<ByteBuffer, Submission> commandsByKey = new LinkedHashMap<>();
         private long batchBytes;
-        private Future<?> runningBatch = CompletableFuture.completedFuture(0);
+        private final Deque<Future<?>> startedBatches = new ArrayDeque<>();
 
         Worker(RetryingPipeline pipeline) {
             this.pipeline = pipeline;
@@ -96,17 +92,25 @@ final class ParallelPipelines implements AutoCloseable {
             }
             commandsByKey.put(key, submission);
             batchBytes += RetryingPipeline.estimateSizeBytes(command);
-            if (batchBytes >= BATCH_BYTES || commandsByKey.size() >= BATCH_COMMAND_COUNT) {
+            if (batchBytes >= BATCH_BYTES) {
                 startBatch();
             }
         }
 
         void startBatch() throws IOException, InterruptedException {
-            awaitBatch();
+            // Without a queued batch, this connection would be idle while the submitting thread waits for another.
+            awaitBatches(batchBytes < 2L * BATCH_BYTES ? 1 : 0);
+            Future<?> previousBatch = startedBatches.peekLast();
             Deque<Submission> unanswered = new ArrayDeque<>(commandsByKey.values());
             commandsByKey.clear();
             batchBytes = 0;
-            runningBatch = executor.submit(() -> runBatch(unanswered));
+            startedBatches.add(executor.submit(() -> {
+                if (previousBatch != null) {
+                    // This throws if that batch has failed.
+                    var _ = previousBatch.get();
+                }
+                return runBatch(unanswered);
+            }));
         }
 
         private int runBatch(Deque<Submission> unanswered) throws IOException, InterruptedException {
@@ -142,16 +146,20 @@ final class ParallelPipelines implements AutoCloseable {
             }
         }
 
-        void awaitBatch() throws IOException, InterruptedException {
-            try {
-                runningBatch.get();
-            } catch (ExecutionException failure) {
-                throw new IOException(runningBatch.exceptionNow().getMessage(), failure);
+        void awaitBatches(int maxRemainingCount) throws IOException, InterruptedException {
+            while (startedBatches.size() > maxRemainingCount) {
+                try {
+                    var _ = startedBatches.getFirst().get();
+                } catch (ExecutionException failure) {
+                    throw new IOException(
+                            startedBatches.getFirst().exceptionNow().getMessage(), failure);
+                }
+                var _ = startedBatches.removeFirst();
             }
         }
 
         void close() {
-            runningBatch.cancel(true);
+            startedBatches.reversed().forEach(batch -> batch.cancel(true));
             executor.close();
             pipeline.close();
         }

@@ -75,7 +75,8 @@ class JsonLinesTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             {"key":"k","value":"v"                         | expected one valid JSON object
-            [{"key":"k","value":"v"}]                      | expected one valid JSON object
+            [{"key":"k","value":"v"}]                      | expected one valid JSON object per line, got an array
+            {"key":"k","value":"v","expires_at_ms":NaN}    | the error is at or after $.expires_at_ms
             {"key":"k","value":"v"}{"key":"l","value":"v"} | expected one valid JSON object
             {"key":"k"}                                    | exactly one of the fields 'value' and 'value_base64'
             {"key":"k","key_base64":"aw==","value":"v"}    | exactly one of the fields 'key' and 'key_base64'
