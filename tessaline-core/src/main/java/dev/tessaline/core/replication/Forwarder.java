@@ -310,7 +310,6 @@ final class Forwarder {
                     case ForwardCodec.Success success -> success.setResult().accept(request);
                     case ForwardCodec.Failure failure -> request.refusal = failure.cause();
                 }
-                operation.batch.recordValue(request.getRecord());
                 if (index == finishedCount) {
                     operation.batch.postponeRequestsAfter(request);
                 }

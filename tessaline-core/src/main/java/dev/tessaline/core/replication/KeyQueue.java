@@ -1,5 +1,6 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.runtime.YoungArrays;
 import dev.tessaline.core.store.RecordBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,11 +20,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The wait behind a batch that succeeds does not count towards the deadlines of a read or a report.
  *
- * <p>The hash table and the lists are linked through their elements, and batches are reused, so nothing is allocated.
+ * <p>The hash table and the lists are linked through their elements. A batch is allocated for each use, since a reused one
+ * has left the processor's cache; see journal/allocation.md.
  */
 final class KeyQueue {
     private static final int INDEX_BITS = 13;
-    private static final int MAX_SPARE_BATCH_COUNT = 8192;
 
     /** Another client's request waits behind at most this many batches of a pipeline, and one for each further client. */
     private static final int BACKLOG_BATCH_COUNT = 32;
@@ -40,11 +41,10 @@ final class KeyQueue {
     private final RequestException uncertain = new RequestException(RequestException.Kind.UNCERTAIN);
     private final Operation.Context context;
     private final long hashMultiplier;
-    private final @Nullable Batch[] buckets = new Batch[1 << INDEX_BITS];
-    private final ObjectPool<Batch> spareBatches =
-            new ObjectPool<>(Batch::new, batch -> batch.registerOperation.prefetchStart(), MAX_SPARE_BATCH_COUNT);
+    private @Nullable Batch[] buckets = new Batch[1 << INDEX_BITS];
 
     private final long maxBacklogNanos;
+    private long insertionCount;
     private int backloggedKeyCount;
 
     /** The moving average of the duration of successful batches that begin with a write. */
@@ -73,10 +73,11 @@ final class KeyQueue {
             }
             return;
         }
-        batch = spareBatches.acquire();
+        batch = new Batch(request);
         batch.lastSuccessNanos = request.queuedNanos;
         batch.latestDeadlineNanos = request.getDeadlineNanos();
         batch.bucket = bucket;
+        buckets = YoungArrays.renewPeriodically(buckets, insertionCount++);
         batch.nextInBucket = buckets[bucket];
         buckets[bucket] = batch;
         batch.start(request);
@@ -99,7 +100,8 @@ final class KeyQueue {
 
     private @Nullable Batch findBatch(int bucket, RecordBuffer key) {
         Batch batch = buckets[bucket];
-        while (batch != null && !batch.getKey().hasSameKey(key)) {
+        while (batch != null
+                && !(batch.token == key.getToken() && batch.getKey().hasSameKey(key))) {
             batch = batch.nextInBucket;
         }
         return batch;
@@ -123,15 +125,8 @@ final class KeyQueue {
             }
             previous.nextInBucket = batch.nextInBucket;
         }
-        if (batch.nextInBucket != null) {
-            // Otherwise a spare batch would keep that one alive after it has been dropped with a large value.
-            batch.nextInBucket = null;
-        }
-        // The rounds of a batch have buffers of their own, which would keep a large value from being collected.
-        if (!batch.hadLargeValue) {
-            batch.releaseRequests();
-            spareBatches.release(batch);
-        }
+        // A batch that was promoted must not keep younger ones alive.
+        batch.nextInBucket = null;
     }
 
     private static boolean canShareBatch(KeyRequest previous, KeyRequest next) {
@@ -147,14 +142,12 @@ final class KeyQueue {
 
     /** The running requests of one key, of which all or none are SETNEWER, and the requests that wait behind them. */
     final class Batch {
-        /** Null only in a spare batch. */
-        private @Nullable KeyRequest first;
-
+        private final long token;
+        private KeyRequest first;
         private @Nullable KeyRequest firstSuccessor;
         private @Nullable KeyRequest lastSuccessor;
         private @Nullable Batch nextInBucket;
         private int bucket;
-        private boolean hadLargeValue;
         private long startNanos;
         private long lastSuccessNanos;
         private long latestDeadlineNanos;
@@ -162,8 +155,10 @@ final class KeyQueue {
         /** An estimate of the batches that the successors will form. */
         private int waitingBatchCount;
 
-        private final Operation registerOperation = new RegisterOperation(context, this);
-        private final Operation setNewerOperation = new SetNewerOperation(context, this);
+        Batch(KeyRequest first) {
+            this.token = first.getRecord().getToken();
+            this.first = first;
+        }
 
         RecordBuffer getKey() {
             return getFirst().getRecord();
@@ -171,7 +166,7 @@ final class KeyQueue {
 
         /** Returns the first running request, which has the earliest deadline and links to the others. */
         KeyRequest getFirst() {
-            return Objects.requireNonNull(first);
+            return first;
         }
 
         boolean hasForwardedSuccessor() {
@@ -210,11 +205,6 @@ final class KeyQueue {
                 count++;
             }
             return count;
-        }
-
-        /** Notes that the operation has received or stored {@code record}. */
-        void recordValue(RecordBuffer record) {
-            hadLargeValue |= record.getValueLength() > RecordBuffer.MAX_REUSED_VALUE_BYTES;
         }
 
         /** Reports the success of the running requests, which hold their results. */
@@ -330,14 +320,6 @@ final class KeyQueue {
             startSuccessors(failures);
         }
 
-        /** A spare batch must not refer to requests, whose owners reuse them for other values or drop them. */
-        private void releaseRequests() {
-            first = null;
-            lastSuccessor = null;
-            registerOperation.releaseRequests();
-            setNewerOperation.releaseRequests();
-        }
-
         /**
          * Keeps the reads of many clients from splitting a backlog of reports into a batch each. All waiting requests are concurrent, so
          * only a client's own order binds. A write overtakes nothing, since its client may have given up an earlier one.
@@ -422,7 +404,6 @@ final class KeyQueue {
         }
 
         private void addSuccessor(KeyRequest request) {
-            recordValue(request.getRecord());
             if (firstSuccessor == null || lastSuccessor == null) {
                 firstSuccessor = request;
             } else {
@@ -470,13 +451,12 @@ final class KeyQueue {
         private void start(KeyRequest request) {
             first = request;
             startNanos = context.rounds().getTimeNanos();
-            recordValue(request.getRecord());
             if (request.exclusiveOperation != null) {
                 request.exclusiveOperation.apply(context, this).start();
             } else if (request.isReport()) {
-                setNewerOperation.start();
+                new SetNewerOperation(context, this).start();
             } else {
-                registerOperation.start();
+                new RegisterOperation(context, this).start();
             }
         }
     }

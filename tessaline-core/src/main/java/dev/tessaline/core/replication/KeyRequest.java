@@ -10,7 +10,7 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A reusable request on one key, and the receiver of its result. The caller calls one of the {@code prepare} methods, puts the
+ * A request on one key, and the receiver of its result. The caller calls one of the {@code prepare} methods, puts the
  * key and the value of a write into {@link #getRecord}, and submits it. Exactly one callback runs, from which on the caller owns
  * the request again. The coordinator has no limits of its own, so the caller bounds how many requests run at once.
  */
@@ -131,11 +131,6 @@ public abstract class KeyRequest {
     /** Returns the key and the value of a write. After a success it has the result of a read, or the version of a write. */
     public final RecordBuffer getRecord() {
         return record;
-    }
-
-    /** Reads the objects that the next use of this request writes, and returns a meaningless sum. */
-    public final long prefetchBuffers() {
-        return deadlineNanos + record.getKeyBytes().length + record.getValueBytes().length;
     }
 
     /** Returns the cluster time at which a GET found its value unexpired. It is valid only if that value has an expiry. */

@@ -36,7 +36,7 @@ abstract class Operation {
     TimeBounds now = TimeBounds.UNKNOWN;
 
     /** The time that the last query found on the replicas, of which one is in another rack. */
-    long peerTimeMillis;
+    long peerTimeMillis = ClusterClock.NO_PEER_TIME;
 
     private @Nullable QueryRound queryRound;
     private @Nullable StoreRound storeRound;
@@ -50,13 +50,7 @@ abstract class Operation {
     }
 
     /** Starts the running requests of the batch. The operation ends in a later task, by completing or failing them. */
-    final void start() {
-        now = TimeBounds.UNKNOWN;
-        peerTimeMillis = ClusterClock.NO_PEER_TIME;
-        run();
-    }
-
-    void run() {
+    void start() {
         startQuery();
     }
 
@@ -112,32 +106,14 @@ abstract class Operation {
         getStoreRound().startAfterQuery(kind, record, result);
     }
 
-    /** Drops every reference to the requests of the finished batch, and to their records. */
-    void releaseRequests() {
-        unconfirmedResult = null;
-        if (queryRound != null) {
-            queryRound.releaseRecords();
-        }
-        if (storeRound != null) {
-            storeRound.releaseRecords();
-        }
-    }
-
     /** See {@code Round.prefetch}. */
     final long prefetch() {
         return peerTimeMillis + batch.getFirst().queryDeadlineNanos + (batch.getFirst().next == null ? 0 : 1);
     }
 
-    /** Like {@link #prefetch}, for the next start of an operation that has ended. */
-    final long prefetchStart() {
-        return peerTimeMillis + (queryRound == null ? 0 : queryRound.prefetchOwnObjects());
-    }
-
     /** Like {@link #prefetch}, for the store that follows the query of a write. */
     final long prefetchStore() {
-        return storeRound == null || batch.getFirst().isRead()
-                ? 0
-                : storeRound.prefetchOwnObjects() + batch.getKey().prefetchValue();
+        return batch.getFirst().isRead() ? 0 : batch.getKey().prefetchValue();
     }
 
     final void startQuery() {

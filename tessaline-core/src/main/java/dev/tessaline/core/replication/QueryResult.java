@@ -44,7 +44,9 @@ final class QueryResult {
         valueIncluded = includesValue;
         fenceMicros = highestFenceMicros;
         partial = !equal;
-        descriptor = quorum.descriptor();
+        if (descriptor != quorum.descriptor()) {
+            descriptor = quorum.descriptor();
+        }
         highestReplicatedRound = Math.max(first.replicatedRound(), second.replicatedRound());
         purgedRound = Math.max(first.purgedRound(), second.purgedRound());
         if (latest.isAbsent()) {

@@ -19,10 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class QueryRound extends Round {
     private final Operation operation;
 
-    /** The record of each reply, by its index in the {@link ReplySet}: the known value, or else the buffer of that index. */
+    /** The record of each reply, by its index in the {@link ReplySet}: the known value, or else a copy. */
     private RecordBuffer[] records = new RecordBuffer[2];
-
-    private RecordBuffer[] buffers = new RecordBuffer[2];
 
     /** The index of the record that belongs to the reply being handled, or -1. */
     private int borrowedIndex;
@@ -73,10 +71,7 @@ final class QueryRound extends Round {
 
     @Override
     protected long prefetch() {
-        return super.prefetch()
-                + operation.prefetch()
-                + operation.prefetchStore()
-                + (records[0] == null ? 0 : records[0].getValueLength());
+        return super.prefetch() + operation.prefetch() + operation.prefetchStore() + records.length;
     }
 
     @Override
@@ -85,11 +80,9 @@ final class QueryRound extends Round {
         fenceMicros = Math.max(fenceMicros, reply.getFenceMicros());
         if (index >= records.length) {
             records = Arrays.copyOf(records, 2 * index);
-            buffers = Arrays.copyOf(buffers, 2 * index);
         }
         switch (reply.getStatus()) {
             case FOUND -> {
-                operation.batch.recordValue(reply.getRecord());
                 if (knownValue != null
                         && !request.isVersionKnown()
                         && reply.getRecord().hasValue()
@@ -169,18 +162,9 @@ final class QueryRound extends Round {
         operation.handleQueryRefusal(new RequestException(RequestException.Kind.NOQUORUM));
     }
 
-    @Override
-    public void releaseRecords() {
-        super.releaseRecords();
-        knownValue = null;
-        Arrays.fill(records, null);
-    }
-
     private RecordBuffer copyBorrowedRecord() {
-        if (buffers[borrowedIndex] == null) {
-            buffers[borrowedIndex] = new RecordBuffer();
-        }
-        buffers[borrowedIndex].copyRecord(records[borrowedIndex]);
-        return buffers[borrowedIndex];
+        var copy = new RecordBuffer();
+        copy.copyRecord(records[borrowedIndex]);
+        return copy;
     }
 }

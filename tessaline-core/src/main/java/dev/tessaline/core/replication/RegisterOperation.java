@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Starts every batch but one of reports, and runs GET and SET on the ABD register of their key (Attiya, Bar-Noy and
  * Dolev, "Sharing memory robustly in message-passing systems", 1995). It leaves the batch to a {@link
- * ProposalOperation} if that has a conditional write, or meets one. An instance is reused, and allocates little.
+ * ProposalOperation} if that has a conditional write, or meets one.
  *
  * <p>Reads query a quorum, and store what they found unless the replies prove that a quorum has it. A value that has
  * expired at this node's cluster time is replaced by a tombstone of the same version before it is reported absent, so a
@@ -29,12 +29,6 @@ final class RegisterOperation extends Operation {
 
     RegisterOperation(Context context, KeyQueue.Batch batch) {
         super(context, batch);
-    }
-
-    @Override
-    void run() {
-        dropRequests();
-        startQuery();
     }
 
     @Override
@@ -101,20 +95,6 @@ final class RegisterOperation extends Operation {
     @Override
     boolean isPossiblyApplied() {
         return firstStoredWrite != null;
-    }
-
-    @Override
-    void releaseRequests() {
-        super.releaseRequests();
-        dropRequests();
-    }
-
-    private void dropRequests() {
-        // The test avoids the collector's store barriers.
-        if (suspendedQuery != null || firstStoredWrite != null) {
-            suspendedQuery = null;
-            firstStoredWrite = null;
-        }
     }
 
     private void completeReads(RecordBuffer latest) {

@@ -27,9 +27,7 @@ final class SetNewerOperation extends Operation {
     }
 
     @Override
-    void run() {
-        newest = null;
-        ignoredCount = 0;
+    void start() {
         updateTime();
         if (!now.isKnown()) {
             timeAdmission.deferBatch(batch);
@@ -38,12 +36,6 @@ final class SetNewerOperation extends Operation {
         } else {
             storeReport(selectNewest());
         }
-    }
-
-    @Override
-    void releaseRequests() {
-        super.releaseRequests();
-        newest = null;
     }
 
     @Override

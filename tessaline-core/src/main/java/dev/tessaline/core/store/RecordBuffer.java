@@ -6,7 +6,7 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A reusable key and its record, with which the request path allocates nothing. Not thread-safe.
+ * A reusable key and its record. Not thread-safe.
  *
  * <p>A small value is copied into an array that this buffer reuses. A large one has an array of its exact size, which nobody
  * modifies once it is filled, so buffers share it instead of copying it.
@@ -21,12 +21,11 @@ public final class RecordBuffer {
     public static final int ABSENT = -2;
 
     private static final int CACHE_LINE_BYTES = 64;
-    private static final int INITIAL_KEY_BYTES = 32;
     private static final int VALUE_ALIGNMENT_BYTES = 512;
     private static final byte[] NO_BYTES = {};
 
     private long token;
-    private byte[] key = new byte[INITIAL_KEY_BYTES];
+    private byte[] key = NO_BYTES;
     private int keyLength;
     private long timestampMicros;
     private long writeId;
@@ -157,10 +156,25 @@ public final class RecordBuffer {
         if (reusedValue.length < length) {
             reusedValue = new byte[Math.ceilDiv(length, VALUE_ALIGNMENT_BYTES) * VALUE_ALIGNMENT_BYTES];
         }
+        markValueLoaded(length);
+        return reusedValue;
+    }
+
+    /** Sets the value to {@code length} bytes of {@code source}. Most buffers hold only one, whose array has its exact size. */
+    public void copyValue(byte[] source, int offset, int length) {
+        if (reusedValue.length == 0 && length <= MAX_REUSED_VALUE_BYTES) {
+            // Unlike a new array, a copy is not zeroed first.
+            reusedValue = Arrays.copyOfRange(source, offset, offset + length);
+            markValueLoaded(length);
+        } else {
+            System.arraycopy(source, offset, prepareValue(length), 0, length);
+        }
+    }
+
+    private void markValueLoaded(int length) {
         valueLength = length;
         valueLoaded = true;
         dropSharedValue();
-        return reusedValue;
     }
 
     /** Makes all of {@code value}, which nobody modifies, the value. */
@@ -176,7 +190,7 @@ public final class RecordBuffer {
         if (source.sharedValue != null) {
             shareValue(source.sharedValue);
         } else if (source.valueLoaded) {
-            System.arraycopy(source.reusedValue, 0, prepareValue(valueLength), 0, valueLength);
+            copyValue(source.reusedValue, 0, valueLength);
         }
     }
 
@@ -357,7 +371,7 @@ public final class RecordBuffer {
 
     /** Reads each cache line of the key and of a small value, and returns a meaningless sum. */
     public int prefetchValue() {
-        int sum = key[0];
+        int sum = key.length;
         for (int offset = Math.min(valueLength, reusedValue.length) - 1; offset > 0; offset -= CACHE_LINE_BYTES) {
             sum += reusedValue[offset];
         }

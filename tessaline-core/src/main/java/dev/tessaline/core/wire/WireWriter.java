@@ -72,12 +72,15 @@ public final class WireWriter {
     /** Writes unsigned LEB128: one byte below 128, ten for a negative value. */
     public void writeVarLong(long value) {
         reserve(MAX_VARINT_BYTES);
+        byte[] bytes = buffer;
+        int offset = size;
         long remainder = value;
         while ((remainder & ~0x7FL) != 0) {
-            buffer[size++] = (byte) (remainder | 0x80);
+            bytes[offset++] = (byte) (remainder | 0x80);
             remainder >>>= 7;
         }
-        buffer[size++] = (byte) remainder;
+        bytes[offset] = (byte) remainder;
+        size = offset + 1;
     }
 
     /** Writes a non-negative int. */

@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * added methods are confined to the channel's loop. See journal/direct-sockets.md.
  */
 public final class DirectSocketChannel extends NioSocketChannel {
-    private static final int INPUT_BUFFER_BYTES = 64 << 10;
+    /** Holds all that a busy peer sends in a turn. A read that ends within a frame falls back to the pipeline. */
+    private static final int INPUT_BUFFER_BYTES = 256 << 10;
+
     private static final int MAX_READS_PER_EVENT = 16;
 
     private static final FastThreadLocal<InputBuffer> INPUT_BUFFERS = new FastThreadLocal<>() {

@@ -35,9 +35,9 @@ class FinishedRequestTest extends CoordinatorFixture {
         assertThat(references).hasSize(240).allMatch(reference -> reference.refersTo(null));
     }
 
-    /** The burst leaves more spare batches than the updates use, and some have shared a bucket with those that they do. */
+    /** The burst makes the queues grow, and its batches share buckets with those of the updates. */
     @Test
-    void noSpareBatchRetainsALargeValue() {
+    void noFinishedBatchRetainsALargeValue() {
         List<Key> largeKeys = createKeys(500);
         for (Key key : largeKeys) {
             List.of(first, second, third).forEach(node -> node.plantRecord(key, 5, "x".repeat(5000)));

@@ -74,8 +74,7 @@ final class RecordCodec {
     static void readRecord(WireReader reader, RecordBuffer record) {
         int offset = readHeader(reader, record);
         if (record.hasValue()) {
-            int length = record.getValueLength();
-            System.arraycopy(reader.getBuffer(), offset, record.prepareValue(length), 0, length);
+            record.copyValue(reader.getBuffer(), offset, record.getValueLength());
         }
     }
 }

@@ -45,10 +45,15 @@ public final class Reply implements Message {
     /** All records from the requested token to {@code lastToken}, in key order. */
     public record ScannedRange(long lastToken, List<RecordHeader> headers) {}
 
+    @SuppressWarnings("ReferenceEquality") // The tests avoid the collector's store barrier.
     public void prepare(long newRoundId, StateCache.EncodedState newState, ReplyStatus newStatus) {
         roundId = newRoundId;
-        state = newState;
-        status = newStatus;
+        if (state != newState) {
+            state = newState;
+        }
+        if (status != newStatus) {
+            status = newStatus;
+        }
     }
 
     /** Sets the replicated round while the record was read, and the purged round after it was read. */

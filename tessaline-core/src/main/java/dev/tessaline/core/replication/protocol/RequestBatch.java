@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A reusable list of queries or of stores for one replica. An empty batch is a probe, which is only acknowledged. Since feature
+ * A list of queries or of stores for one replica. An empty batch is a probe, which is only acknowledged. Since feature
  * level 3. Confined to one data loop.
  *
  * <pre>endPosition:varint timeoutMillis:varint count:varint {@link ReplicaRequest}*</pre>
@@ -22,25 +22,24 @@ public final class RequestBatch implements Message {
     private static final int MAX_TIMEOUT_MILLIS = Integer.MAX_VALUE;
 
     private final RequestKind kind;
-    private final List<ReplicaRequest> requests = new ArrayList<>();
+    private final List<ReplicaRequest> requests;
     private int count;
     private long endPosition;
     private long timeoutNanos;
 
     public RequestBatch(RequestKind kind) {
+        this(kind, 0);
+    }
+
+    public RequestBatch(RequestKind kind, int capacity) {
         this.kind = kind;
+        this.requests = new ArrayList<>(capacity);
     }
 
     /** Adds a request that its owner does not change while the batch is in use. A batch that decodes must not use this. */
     public void addRequest(ReplicaRequest request) {
         requests.add(request);
         count++;
-    }
-
-    /** Removes the requests that were added. */
-    public void clear() {
-        requests.clear();
-        count = 0;
     }
 
     public void setHeader(long newEndPosition, long newTimeoutNanos) {

@@ -27,7 +27,6 @@ final class QueryServer {
     private final Clock clock;
     private final RecordStore store;
     private final ReplyBuilder replies;
-    private final ReplyBuilder.Attempt reusedAttempt = new ReplyBuilder.Attempt();
     private final long[] tokens = new long[ReplyReceiver.PREFETCH_COUNT];
     private final long[] valueTokens = new long[ReplyReceiver.PREFETCH_COUNT];
     private final long[] roundIds = new long[ReplyReceiver.PREFETCH_COUNT];
@@ -45,13 +44,14 @@ final class QueryServer {
 
     void serveBatch(RequestBatch batch, long deadlineNanos, ReplyReceiver receiver) {
         int count = batch.getRequestCount();
+        var attempt = new ReplyBuilder.Attempt();
         for (int index = 0; index < count; index++) {
             if (index % ReplyReceiver.PREFETCH_COUNT == 0) {
                 prefetchQueries(batch, index, Math.min(count - index, ReplyReceiver.PREFETCH_COUNT), receiver);
             }
             ReplicaRequest query = batch.getRequest(index);
-            reusedAttempt.begin(query, ranges);
-            replies.addReply(reusedAttempt, readRecord(query, reusedAttempt, deadlineNanos, receiver), receiver);
+            attempt.begin(query, ranges);
+            replies.addReply(attempt, readRecord(query, attempt, deadlineNanos, receiver), receiver);
         }
         receiver.finishReplies(RequestKind.QUERY, batch.getEndPosition());
         health.addEvents(RequestHealth.Stage.LOCAL_QUERY, count, 0);

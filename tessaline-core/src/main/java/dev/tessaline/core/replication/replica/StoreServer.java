@@ -145,7 +145,7 @@ final class StoreServer {
     /** One batch on its way through storage. Reusable. */
     private final class Commit implements Completion {
         private final PackedRecords records = new PackedRecords();
-        private final List<StoreAttempt> attempts = new ArrayList<>();
+        private List<StoreAttempt> attempts = List.of();
         private @Nullable ReplyReceiver receiver;
         private @Nullable Cancellable proxyReservation;
         private int count;
@@ -161,11 +161,10 @@ final class StoreServer {
             startNanos = nowNanos;
             deadlineNanos = nowNanos + batch.getTimeoutNanos();
             advertisedTimeMillis = ClusterClock.NO_PEER_TIME;
+            attempts = new ArrayList<>(count);
             boolean queueFull = store.isWriteQueueFull();
             for (int index = 0; index < count; index++) {
-                if (index == attempts.size()) {
-                    attempts.add(new StoreAttempt());
-                }
+                attempts.add(new StoreAttempt());
                 addStore(batch.getRequest(index), attempts.get(index), !queueFull);
             }
             if (queueFull) {
@@ -268,9 +267,6 @@ final class StoreServer {
                 StoreAttempt attempt = attempts.get(index);
                 ReplyStatus status = attempt.status;
                 ReplicaRequest prepare = attempt.prepare;
-                if (prepare != null) {
-                    attempt.prepare = null;
-                }
                 if (failure != null && status == ReplyStatus.STORED) {
                     status = replies.countStorageFailure();
                 } else if (prepare != null && status == ReplyStatus.STORED) {
@@ -282,6 +278,7 @@ final class StoreServer {
             }
             destination.finishReplies(RequestKind.STORE, endPosition);
             receiver = null;
+            attempts = List.of();
             records.clear();
             if (spareBytes + records.getCapacityBytes() <= MAX_SPARE_BYTES) {
                 spareBytes += records.getCapacityBytes();
@@ -315,7 +312,6 @@ final class StoreServer {
             if (store.tryRead(present, 0)) {
                 return attempt.selectStatus(present, context.recentReports());
             }
-            attempts.set(index, new StoreAttempt());
             var header = new RecordBuffer();
             header.copyKey(attempt.received);
             store.read(header, 0, deadlineNanos, failure -> {

@@ -6,7 +6,6 @@ import dev.tessaline.core.replication.protocol.ReplyStatus;
 import dev.tessaline.core.replication.protocol.RequestKind;
 import dev.tessaline.core.replication.quorum.ReplicaReply;
 import dev.tessaline.core.replication.quorum.ReplySet;
-import dev.tessaline.core.replication.round.ContactTable.Contact;
 import dev.tessaline.core.replication.routing.Peer;
 import dev.tessaline.core.replication.routing.RequestQueue;
 import dev.tessaline.core.replication.routing.Router;
@@ -16,6 +15,7 @@ import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.wire.WireFormatException;
 import java.time.Duration;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +42,9 @@ public abstract class Round {
     protected final Router router;
     protected final ReplicaRequest request;
 
-    private final ContactTable contacts = new ContactTable();
+    /** The nodes that this round has asked, in that order. */
+    private @Nullable Contact firstContact;
+
     private ReplySet replies;
     private long startNanos;
     private long deadlineNanos;
@@ -91,11 +93,14 @@ public abstract class Round {
      * round began, and in a short loop over a batch their misses overlap.
      */
     protected long prefetch() {
-        return prefetchOwnObjects() + request.getRecord().getValueLength();
-    }
-
-    public final long prefetchOwnObjects() {
-        return startNanos + retryCount + request.getRoundId() + contacts.prefetch();
+        long sum = startNanos
+                + retryCount
+                + request.getRoundId()
+                + request.getRecord().getValueLength();
+        for (Contact contact = firstContact; contact != null; contact = contact.next) {
+            sum += contact.position;
+        }
+        return sum;
     }
 
     /** Returns the latest time that a replica of another rack has advertised in a reply. The local rack may share a clock fault. */
@@ -121,7 +126,7 @@ public abstract class Round {
         retryCount = 0;
         widened = false;
         running = true;
-        contacts.clear();
+        firstContact = null;
         replies = table.getReplySets().getEmptySet();
         request.setRoundId(table.addRound(this, deadlineNanos));
     }
@@ -144,8 +149,7 @@ public abstract class Round {
     private void end(boolean stored) {
         running = false;
         table.removeRound(request.getRoundId());
-        for (int index = 0; index < contacts.size(); index++) {
-            Contact contact = contacts.getContact(index);
+        for (Contact contact = firstContact; contact != null; contact = contact.next) {
             if (contact.position != Contact.UNTRACKED) {
                 getQueue(contact).cancel(contact.position, stored);
                 if (stored && contact.awaitingReply && !contact.delayed) {
@@ -154,11 +158,6 @@ public abstract class Round {
                 }
             }
         }
-    }
-
-    /** Drops the references of a finished round to the records of its caller. */
-    public void releaseRecords() {
-        request.prepareQuery(table.getEmptyRecord(), 0);
     }
 
     final boolean wasRetried() {
@@ -176,7 +175,7 @@ public abstract class Round {
     }
 
     final void handleReply(NodeId node, long processId, Reply reply) {
-        Contact contact = contacts.findContact(node);
+        Contact contact = findContact(node);
         if (contact == null) {
             return;
         }
@@ -213,7 +212,7 @@ public abstract class Round {
             return;
         }
         askDeferredNodes(reply);
-        if (!status.isSuccess() || !contacts.isAwaitingReply()) {
+        if (!status.isSuccess() || !hasContact(other -> other.awaitingReply)) {
             reply.getTargets().forEach(this::askNode);
             askMoreNodes(false);
         }
@@ -247,8 +246,7 @@ public abstract class Round {
         long transferNanos = SILENCE_NANOS_PER_BYTE * request.estimateTransferBytes();
         long silenceStartNanos = nowNanos - silenceNanos - transferNanos;
         boolean progressing = false;
-        for (int index = 0; index < contacts.size(); index++) {
-            Contact contact = contacts.getContact(index);
+        for (Contact contact = firstContact; contact != null; contact = contact.next) {
             progressing |= isProgressing(contact, silenceStartNanos);
             if (!wasRetried() && isRoundTripSample(contact)) {
                 contact.peer.recordTimeout(nowNanos);
@@ -297,8 +295,7 @@ public abstract class Round {
 
     /** A DOWN verdict can be wrong, so the node must also have ignored all requests since the outage's timeout. */
     private boolean awaitsOnlyFailedNodes(KnownOutages.Outage outage) {
-        for (int index = 0; index < contacts.size(); index++) {
-            Contact contact = contacts.getContact(index);
+        for (Contact contact = firstContact; contact != null; contact = contact.next) {
             if (contact.awaitingReply
                     && (table.getCluster().isUp(contact.peer.getNode())
                             || !getQueue(contact).isSilentSince(outage.timeoutNanos()))) {
@@ -313,11 +310,10 @@ public abstract class Round {
      * value since. A remote replica gets no such allowance, because it may be down.
      */
     private boolean isReadingLocalDisk(long sinceNanos) {
-        if (contacts.size() != 1) {
-            return false;
-        }
-        Contact contact = contacts.getContact(0);
-        return contact.peer.isLocal()
+        Contact contact = firstContact;
+        return contact != null
+                && contact.next == null
+                && contact.peer.isLocal()
                 && contact.awaitingReply
                 && (startNanos - sinceNanos > 0 || contact.peer.getLargeReplyNanos() - sinceNanos > 0);
     }
@@ -334,8 +330,7 @@ public abstract class Round {
     }
 
     private void repeatRequests(boolean polling, long silenceStartNanos) {
-        for (int index = 0; index < contacts.size(); index++) {
-            Contact contact = contacts.getContact(index);
+        for (Contact contact = firstContact; contact != null; contact = contact.next) {
             if (contact.awaitingReply
                     ? isLost(contact, silenceStartNanos)
                     : polling || replies.hasUnusableReply(contact.peer.getNode())) {
@@ -361,8 +356,8 @@ public abstract class Round {
     /** An owner's descriptor names the other owners, so without {@code forceWalk} one such reply ends the walk. */
     private void askMoreNodes(boolean forceWalk) {
         widened = true;
-        for (int index = 0; index < contacts.size(); index++) {
-            endDelay(contacts.getContact(index));
+        for (Contact contact = firstContact; contact != null; contact = contact.next) {
+            endDelay(contact);
         }
         askNodes(router.guessRoute(request.getToken()).owners());
         for (ReplicaReply reply : replies.getReplies()) {
@@ -372,7 +367,7 @@ public abstract class Round {
             return;
         }
         for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
-            if (forceWalk ? !replies.hasUsableVote(rack) : !contacts.isAwaitingReply(rack)) {
+            if (forceWalk ? !replies.hasUsableVote(rack) : !isAwaitingRack(rack)) {
                 askNextClockwiseNode(rack);
             }
         }
@@ -380,7 +375,7 @@ public abstract class Round {
 
     private void askNextClockwiseNode(int rack) {
         router.getClockwiseNodes(request.getToken(), rack, CLOCKWISE_NODES_PER_ATTEMPT * (retryCount + 1)).stream()
-                .filter(node -> contacts.findContact(node) == null)
+                .filter(node -> findContact(node) == null)
                 .findFirst()
                 .ifPresent(this::askNode);
     }
@@ -400,8 +395,8 @@ public abstract class Round {
 
     /** Asks {@code peer} unless it is a contact already or is in a deferred rack. Its reply arrives in a later task. */
     protected final void askPeer(Peer peer, boolean delayed) {
-        if (running && contacts.findContact(peer.getNode()) == null && !isRackDeferred(peer.getRack())) {
-            sendRequest(contacts.addContact(peer), delayed);
+        if (running && findContact(peer.getNode()) == null && !isRackDeferred(peer.getRack())) {
+            sendRequest(addContact(peer), delayed);
         }
     }
 
@@ -430,6 +425,36 @@ public abstract class Round {
             contact.delayed = false;
             getQueue(contact).endDelay();
         }
+    }
+
+    private @Nullable Contact findContact(NodeId node) {
+        Contact contact = firstContact;
+        while (contact != null && !contact.peer.getNode().equals(node)) {
+            contact = contact.next;
+        }
+        return contact;
+    }
+
+    private boolean hasContact(Predicate<Contact> condition) {
+        Contact contact = firstContact;
+        while (contact != null && !condition.test(contact)) {
+            contact = contact.next;
+        }
+        return contact != null;
+    }
+
+    private boolean isAwaitingRack(int rack) {
+        return hasContact(contact -> contact.awaitingReply && contact.peer.getRack() == rack);
+    }
+
+    private Contact addContact(Peer peer) {
+        var contact = new Contact(peer);
+        if (firstContact == null) {
+            firstContact = contact;
+        } else {
+            firstContact.append(contact);
+        }
+        return contact;
     }
 
     private RequestQueue getQueue(Contact contact) {

@@ -30,7 +30,6 @@ import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.EventLoop;
-import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.time.ClusterClock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,7 +58,6 @@ public final class RoundTable {
     private final ReplySetCache replySets = new ReplySetCache();
     private final SequenceTable<Round> rounds;
     private final Reply decodedReply = new Reply();
-    private final RecordBuffer emptyRecord = new RecordBuffer();
     private final long[] decodedRoundIds = new long[RequestBatch.MAX_REQUEST_COUNT];
     private boolean timerScheduled;
 
@@ -139,11 +137,6 @@ public final class RoundTable {
 
     HedgePolicy getHedges() {
         return hedges;
-    }
-
-    /** Returns the record to which the requests of idle rounds refer. Nobody may modify it. */
-    RecordBuffer getEmptyRecord() {
-        return emptyRecord;
     }
 
     ReplySetCache getReplySets() {

@@ -1,10 +1,8 @@
 package dev.tessaline.core.replication.round;
 
-import java.util.ArrayList;
-import java.util.Collections;
+import dev.tessaline.core.runtime.YoungArrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.LongStream;
@@ -18,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class SequenceTable<V> implements Iterable<V> {
     private static final int CAPACITY = 8192;
 
-    private final List<@Nullable V> recentValues =
-            new ArrayList<@Nullable V>(Collections.<@Nullable V>nCopies(CAPACITY, null));
+    @SuppressWarnings("unchecked") // The array is never passed on as one of V.
+    private @Nullable V[] recentValues = (V[]) new Object[CAPACITY];
+
     private final Map<Long, V> olderValues = new LinkedHashMap<>();
     /** The id of the oldest value in the array, or {@code nextId} if it is empty. Ids may wrap around. */
     private long firstRecentId;
@@ -37,14 +36,15 @@ final class SequenceTable<V> implements Iterable<V> {
             olderValues.put(firstRecentId, Objects.requireNonNull(get(firstRecentId)));
             remove(firstRecentId);
         }
-        recentValues.set(getIndex(nextId), value);
+        recentValues = YoungArrays.renewPeriodically(recentValues, nextId);
+        recentValues[getIndex(nextId)] = value;
         return nextId++;
     }
 
     @Nullable
     V get(long id) {
         if (isRecent(id)) {
-            return recentValues.get(getIndex(id));
+            return recentValues[getIndex(id)];
         }
         return olderValues.isEmpty() ? null : olderValues.get(id);
     }
@@ -54,8 +54,8 @@ final class SequenceTable<V> implements Iterable<V> {
             olderValues.remove(id);
             return;
         }
-        recentValues.set(getIndex(id), null);
-        while (firstRecentId != nextId && recentValues.get(getIndex(firstRecentId)) == null) {
+        recentValues[getIndex(id)] = null;
+        while (firstRecentId != nextId && recentValues[getIndex(firstRecentId)] == null) {
             firstRecentId++;
         }
     }

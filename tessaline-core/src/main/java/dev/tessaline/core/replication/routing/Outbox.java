@@ -34,8 +34,6 @@ public final class Outbox {
     private final Metrics.Counter sentBatches;
     private final Metrics.Counter sentRequests;
     private final Metrics.Counter droppedStores;
-    private final RequestBatch queryBatch = new RequestBatch(RequestKind.QUERY);
-    private final RequestBatch storeBatch = new RequestBatch(RequestKind.STORE);
     private final ArrayDeque<RequestQueue> unflushedQueues = new ArrayDeque<>();
     private final ArrayDeque<RequestQueue> monitoredQueues = new ArrayDeque<>();
     private final StoreBacklog backlog = new StoreBacklog();
@@ -100,10 +98,6 @@ public final class Outbox {
         }
     }
 
-    RequestBatch getEmptyBatch(RequestKind kind) {
-        return kind == RequestKind.STORE ? storeBatch : queryBatch;
-    }
-
     void sendBatch(Peer peer, RequestBatch batch) {
         if (peer.isLocal()) {
             localReplica.accept(batch);
@@ -116,7 +110,6 @@ public final class Outbox {
             sentBatches.increment();
             sentRequests.add(batch.getRequestCount());
         }
-        batch.clear();
         while (!batchedCopies.isEmpty()) {
             backlog.releaseCopy(batchedCopies.removeLast());
         }

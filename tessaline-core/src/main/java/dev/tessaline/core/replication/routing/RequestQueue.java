@@ -3,6 +3,7 @@ package dev.tessaline.core.replication.routing;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.protocol.RequestBatch;
 import dev.tessaline.core.replication.protocol.RequestKind;
+import dev.tessaline.core.runtime.YoungArrays;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +90,7 @@ public final class RequestQueue {
         } else if (requestDeadlineNanos - deadlineNanos > 0) {
             deadlineNanos = requestDeadlineNanos;
         }
+        entries = YoungArrays.renewPeriodically(entries, tailPosition);
         entries[getIndex(tailPosition++)] = request;
         if (!delayed || tailPosition - duePosition >= MAX_DELAYED_COUNT || backlogBytes >= MAX_BATCH_BYTES) {
             endDelay();
@@ -153,7 +155,8 @@ public final class RequestQueue {
     /** Sends the due requests, as far as the window allows. */
     void flush() {
         while (headPosition < duePosition && batchEndPositions[oldestBatchIndex] <= acknowledgedPosition) {
-            RequestBatch batch = outbox.getEmptyBatch(kind);
+            var batch =
+                    new RequestBatch(kind, (int) Math.min(tailPosition - headPosition, RequestBatch.MAX_REQUEST_COUNT));
             int sizeBytes = 0;
             while (headPosition < tailPosition
                     && sizeBytes < MAX_BATCH_BYTES
@@ -184,7 +187,7 @@ public final class RequestQueue {
             sentPosition = tailPosition;
             acknowledgedPosition = tailPosition;
         } else if (acknowledgedPosition < sentPosition && nowNanos - lastSendNanos >= PROBE_INTERVAL_NANOS) {
-            sendBatch(outbox.getEmptyBatch(kind));
+            sendBatch(new RequestBatch(kind));
         } else if (duePosition < tailPosition && nowNanos - lastSendNanos >= MAX_DELAY_NANOS) {
             endDelay();
         }

@@ -20,13 +20,12 @@ final class CommandExecutor {
             throw CommandException.createArityError(definition.name());
         }
         int keyCount = keys.countKeys(request.getArgumentCount());
-        DataLoop loop = request.getConnection().getAdmission().getLoop();
         if (keyCount > 1 || definition.aggregation() == KeyCommand.Aggregation.VALUES) {
-            MultiKeyOperation first = loop.operationPool().acquire();
+            var first = new MultiKeyOperation();
             loadFirstOperation(request, definition, keyCount, first);
             request.getMultiKeyCommand().submit(definition, keyCount, first);
         } else {
-            SingleKeyCommand command = loop.commandPool().acquire();
+            var command = new SingleKeyCommand();
             loadFirstOperation(request, definition, keyCount, command);
             command.replaceRequest(request, 0);
         }
@@ -50,7 +49,7 @@ final class CommandExecutor {
                         .checkRedirect(request, operation.getRecord().getToken(), getRedirectEffect(operation));
             }
         } catch (RuntimeException refusal) {
-            operation.returnToPool();
+            operation.releaseValues();
             throw refusal;
         }
     }

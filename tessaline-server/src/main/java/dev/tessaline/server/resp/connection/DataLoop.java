@@ -1,7 +1,5 @@
 package dev.tessaline.server.resp.connection;
 
-import dev.tessaline.core.replication.KeyRequest;
-import dev.tessaline.core.replication.ObjectPool;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.server.resp.diagnostics.HotKeyMonitor;
@@ -20,17 +18,11 @@ public record DataLoop(
         TurnScheduler scheduler,
         PauseDetector pauses,
         OperationWindow window,
-        ObjectPool<Request> requestPool,
-        ObjectPool<SingleKeyCommand> commandPool,
-        ObjectPool<MultiKeyOperation> operationPool,
+        RequestPool requestPool,
         ReplyEncoder encoder,
         LatencyRecorder latencies,
         HotKeyMonitor hotKeys,
         Set<ClientConnection> connections) {
-    private static final int MAX_POOLED_REQUESTS = 256;
-    /** An idle command or operation retains up to a quarter of this. */
-    private static final int BUFFER_BYTES_PER_POOLED_OBJECT = 16 << 10;
-
     /** A value is sent to up to three peers, and each copy takes memory outside the client buffers. */
     private static final int WINDOW_DIVISOR = 4;
 
@@ -42,17 +34,13 @@ public record DataLoop(
             ClusterClock clusterClock,
             RespSettings settings) {
         long bufferBytes = settings.maxBufferedBytes() / loopCount;
-        int maxPooledCount =
-                Math.clamp(bufferBytes / BUFFER_BYTES_PER_POOLED_OBJECT, 1, ClientConnection.MAX_UNANSWERED_COMMANDS);
         return new DataLoop(
                 index,
                 eventLoop,
                 new TurnScheduler(eventLoop, clock),
                 new PauseDetector(eventLoop, clock, clusterClock),
                 new OperationWindow(bufferBytes / WINDOW_DIVISOR, settings.requestTimeout(), clock.getTimeNanos()),
-                new ObjectPool<>(Request::new, _ -> 0, Math.min(maxPooledCount, MAX_POOLED_REQUESTS)),
-                new ObjectPool<>(SingleKeyCommand::new, KeyRequest::prefetchBuffers, maxPooledCount),
-                new ObjectPool<>(MultiKeyOperation::new, KeyRequest::prefetchBuffers, maxPooledCount),
+                new RequestPool(),
                 new ReplyEncoder(),
                 new LatencyRecorder(),
                 new HotKeyMonitor(eventLoop, clock),

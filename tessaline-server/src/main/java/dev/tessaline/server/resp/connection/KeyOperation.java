@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the coordinator runs for one key of a command. Whatever its kind, this class holds its part of the window, its
  * deadline and the memory for the key's present value, and tells the coordinator whether its client has given up.
- * Pooled, and confined to one data loop.
+ * Confined to one data loop.
  */
-@SuppressWarnings("NullAway.Init") // parseArguments() sets the references before each use.
+@SuppressWarnings("NullAway.Init") // parseArguments() sets the references.
 public abstract sealed class KeyOperation extends KeyRequest permits SingleKeyCommand, MultiKeyOperation {
     /** The writes of a connection that holds less than this part of the buffers get memory like its oldest command. */
     private static final int WRITE_PRIORITY_DIVISOR = 4;
@@ -55,8 +55,6 @@ public abstract sealed class KeyOperation extends KeyRequest permits SingleKeyCo
 
     /** Receives the outcome once the window is released. {@code failure} is null after a success. */
     abstract void handleOutcome(boolean keyExisted, @Nullable RequestException failure);
-
-    abstract void addToPool(DataLoop loop);
 
     /** Sets everything but the key, which is the argument at {@code keyIndex}. */
     final void parseArguments(Request request, KeyCommand definition, int keyIndex) {
@@ -251,15 +249,5 @@ public abstract sealed class KeyOperation extends KeyRequest permits SingleKeyCo
         getRecord().setAbsent();
         releaseUpdate();
         setReadBytes(0);
-    }
-
-    /** The coordinator can still use a service call that has ended, so its operation is not reused. */
-    @SuppressWarnings("NullAway") // An idle operation must not keep a closed connection from being collected.
-    final void returnToPool() {
-        releaseValues();
-        if (serviceCall == null) {
-            addToPool(connection.getAdmission().getLoop());
-        }
-        connection = null;
     }
 }

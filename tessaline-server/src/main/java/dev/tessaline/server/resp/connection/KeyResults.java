@@ -57,7 +57,7 @@ final class KeyResults {
             case SUM -> sum += ((Reply.Int) reply).value();
             case VALUES -> replies[operation.precedingKeyCount] = reply;
         }
-        operation.returnToPool();
+        operation.releaseValues();
         return aggregation == Aggregation.VALUES ? ReplyEncoder.getMaxSizeBytes(reply) : 0;
     }
 
@@ -85,7 +85,7 @@ final class KeyResults {
         for (int index = 0; index < retainedCount; index++) {
             MultiKeyOperation operation = operations[index];
             if (operation != null) {
-                operation.returnToPool();
+                operation.releaseValues();
                 operations[index] = null;
             }
         }

@@ -194,7 +194,7 @@ final class MultiKeyCommand implements PendingCommand {
             reservation.setReadBytes(operation, 0);
         }
         if (cause != null) {
-            operation.returnToPool();
+            operation.releaseValues();
             recordFailure(Reply.ofFailure(cause));
         } else if (isWrite()) {
             results.addResult(operation, keyExisted);
@@ -303,7 +303,7 @@ final class MultiKeyCommand implements PendingCommand {
         runningCount = 0;
         failure = null;
         if (nextOperation != null) {
-            nextOperation.returnToPool();
+            nextOperation.releaseValues();
             nextOperation = null;
         }
     }
@@ -312,7 +312,7 @@ final class MultiKeyCommand implements PendingCommand {
         MultiKeyOperation operation = nextOperation;
         if (operation == null) {
             int keyIndex = definition.keys().getArgumentIndex(startedCount);
-            operation = getAdmission().getLoop().operationPool().acquire();
+            operation = new MultiKeyOperation();
             operation.parseArguments(request, definition, keyIndex);
             request.getRawArguments().copyKey(keyIndex, operation.getRecord());
             nextOperation = operation;

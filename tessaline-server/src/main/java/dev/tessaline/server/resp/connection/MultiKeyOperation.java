@@ -5,7 +5,7 @@ import dev.tessaline.server.resp.protocol.BufferBudget.Priority;
 import org.jspecify.annotations.Nullable;
 
 /** The operation on one key of a {@link MultiKeyCommand}. That of a read takes its memory from the command's. */
-@SuppressWarnings("NullAway.Init") // attach() sets the reference before each use.
+@SuppressWarnings("NullAway.Init") // attach() sets the reference.
 final class MultiKeyOperation extends KeyOperation {
     /** How many keys of the command precede this one. */
     int precedingKeyCount;
@@ -49,17 +49,10 @@ final class MultiKeyOperation extends KeyOperation {
     @Override
     void handleOutcome(boolean keyExisted, @Nullable RequestException failure) {
         if (isAbandoned()) {
-            returnToPool();
+            releaseValues();
         } else {
             command.handleOutcome(this, keyExisted, failure);
         }
-    }
-
-    @Override
-    @SuppressWarnings("NullAway") // An idle operation must not keep a request from being collected.
-    void addToPool(DataLoop loop) {
-        command = null;
-        loop.operationPool().release(this);
     }
 
     private boolean isAbandoned() {

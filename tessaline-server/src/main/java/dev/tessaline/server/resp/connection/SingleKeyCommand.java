@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * A command with one operation. It replaces its {@link Request} as soon as that is parsed, and is itself that
  * operation: thousands of commands are in progress, so each further object of a command costs a cache miss.
  */
-@SuppressWarnings("NullAway.Init") // replaceRequest() sets the references before each use.
+@SuppressWarnings("NullAway.Init") // replaceRequest() sets the references.
 public final class SingleKeyCommand extends KeyOperation implements UnansweredCommand, PendingCommand {
     /** An estimate of the heap that a command holds beyond its arguments. */
     private static final int OVERHEAD_BYTES = 512;
@@ -257,12 +257,7 @@ public final class SingleKeyCommand extends KeyOperation implements UnansweredCo
                     connection.getSession(), command, getRecord().toKey(), argumentCount, durationNanos);
         }
         connection.getAccount().release(commandBytes);
-        returnToPool();
-    }
-
-    @Override
-    void addToPool(DataLoop loop) {
-        loop.commandPool().release(this);
+        releaseValues();
     }
 
     @Override

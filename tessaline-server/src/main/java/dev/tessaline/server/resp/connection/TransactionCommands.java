@@ -188,8 +188,7 @@ public final class TransactionCommands {
 
     private static SingleKeyCommand submitUpdate(
             Request request, Key key, KeyUpdate update, int blockBytes, ReplyFormat format) {
-        SingleKeyCommand command =
-                request.getConnection().getAdmission().getLoop().commandPool().acquire();
+        SingleKeyCommand command = new SingleKeyCommand();
         command.parseArguments(request, KeyCommand.defineUpdate("exec", 1, format, _ -> update), 0);
         command.getRecord().setKey(key);
         command.replaceRequest(request, blockBytes);

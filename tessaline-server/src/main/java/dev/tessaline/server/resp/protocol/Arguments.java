@@ -86,8 +86,7 @@ public final class Arguments {
     public void copyValue(int index, RecordBuffer record) {
         byte[] separate = findSeparateArray(index);
         if (separate == null) {
-            int length = getLength(index);
-            System.arraycopy(packedBytes, offsets[index], record.prepareValue(length), 0, length);
+            record.copyValue(packedBytes, offsets[index], getLength(index));
         } else {
             record.shareValue(separate);
         }
