@@ -111,3 +111,12 @@ A review of the code, and of the two checks that excuse forwarded writes, found 
 The simulator now excuses only a call that began before its batch was first sent. The audit accepted any timeout of a conditional write for 2 s, and did not check the calls that were running at the death.
 It now checks those, and accepts only `UNCERTAIN`, for a write that overlaps the death or the age of a ticket after it, and a read that precedes such a write in its pipeline.
 `LostRaces` can still mistake the end of a lease for a lost race, on a key that also gets blind writes.
+
+The audit still does not pass on three vCPUs, which are saturated: nodes logged means of 350 ms per request, and the machine's load average was 55-90 on 32 vCPUs.
+
+| Run | Result |
+|---|---|
+| Stopped after seven deaths | 11 failed calls in three of them, all conditional writes or a read beside one. The five that the log shows took 1.2-1.6 s. Leases were not logged. |
+| Shortened to eight deaths, with leases logged | 27 answers came after over 450 ms of silence. One lease ended at a live home, after 779 ms, while three spares started and no check ran. The only violation was a `DEL` that timed out at a node which logged no failed forward. |
+
+Most of these calls were on keys that also get reports, which are not forwarded. The next step is a full run with a CPU per node, to separate that contention from the lack of CPU time.
