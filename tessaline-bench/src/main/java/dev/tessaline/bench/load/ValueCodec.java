@@ -44,7 +44,7 @@ public final class ValueCodec {
     private static final Hasher64 HASHER = Hashing.xxh3_64();
 
     private final int runId;
-    private final int firstKeyNumber;
+    private final Workload workload;
     private final int firstColdKey;
     private final int[] sizes;
     private final int[] coldSizes;
@@ -52,7 +52,7 @@ public final class ValueCodec {
 
     ValueCodec(Workload workload, int runId) {
         this.runId = runId;
-        this.firstKeyNumber = workload.firstKeyNumber();
+        this.workload = workload;
         this.firstColdKey = workload.keyCount();
         RandomGenerator random = new SplittableRandom(runId);
         this.sizes = sampleSizes(random, workload.valueSizeBytes(), workload.valueSizeSigma());
@@ -64,7 +64,7 @@ public final class ValueCodec {
     }
 
     byte[] encodeKeyAtIndex(int keyIndex) {
-        return encodeKey(firstKeyNumber + keyIndex);
+        return workload.encodeKey(keyIndex);
     }
 
     public static byte[] encodeKey(int key) {

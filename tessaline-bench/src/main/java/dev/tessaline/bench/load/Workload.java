@@ -1,6 +1,8 @@
 package dev.tessaline.bench.load;
 
+import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.runtime.Arguments;
+import java.nio.charset.StandardCharsets;
 
 /**
  * The keys, values and request mix of a run. Writes visit the keys in turn, and reads follow a Zipf distribution.
@@ -15,6 +17,7 @@ import dev.tessaline.core.runtime.Arguments;
  * @param unconfirmedReadFraction the share of reads that go to a key whose write is pending or uncertain
  * @param firstKeyNumber the number in the name of the first key
  * @param mgetFraction the share of read keys that are read by MGETs of 20 to 100 keys
+ * @param coldSlotCount the number of hash tags that the cold keys have, or 0 for none
  */
 public record Workload(
         int keyCount,
@@ -30,7 +33,8 @@ public record Workload(
         int coldValueSizeBytes,
         double unconfirmedReadFraction,
         int firstKeyNumber,
-        double mgetFraction) {
+        double mgetFraction,
+        int coldSlotCount) {
     static final int MIN_MGET_KEY_COUNT = 20;
     static final int MAX_MGET_KEY_COUNT = 100;
 
@@ -50,9 +54,44 @@ public record Workload(
         Arguments.checkRange("hotKeyCount", hotKeyCount, 1, keyCount);
         Arguments.checkRange(
                 "firstKeyNumber", (long) firstKeyNumber, 0L, (long) Integer.MAX_VALUE - keyCount - coldKeyCount);
+        Arguments.checkRange("coldSlotCount", coldSlotCount, 0, KeyTokens.SLOT_COUNT);
         Arguments.checkRange("coldKeyCount", coldKeyCount, 0, MAX_KEY_COUNT);
         Arguments.checkRange(
                 "coldValueSizeBytes", coldValueSizeBytes, ValueCodec.MIN_SIZE_BYTES, ValueCodec.MAX_SIZE_BYTES);
+    }
+
+    /** Creates a workload whose keys have no hash tag. */
+    public Workload(
+            int keyCount,
+            double writeFraction,
+            double deleteFraction,
+            double zipfExponent,
+            int valueSizeBytes,
+            double valueSizeSigma,
+            int keysPerRead,
+            double hotKeyFraction,
+            int hotKeyCount,
+            int coldKeyCount,
+            int coldValueSizeBytes,
+            double unconfirmedReadFraction,
+            int firstKeyNumber,
+            double mgetFraction) {
+        this(
+                keyCount,
+                writeFraction,
+                deleteFraction,
+                zipfExponent,
+                valueSizeBytes,
+                valueSizeSigma,
+                keysPerRead,
+                hotKeyFraction,
+                hotKeyCount,
+                coldKeyCount,
+                coldValueSizeBytes,
+                unconfirmedReadFraction,
+                firstKeyNumber,
+                mgetFraction,
+                0);
     }
 
     /** Returns a workload of single keys that are equally likely, with values of one size. */
@@ -81,7 +120,17 @@ public record Workload(
                 coldValueSizeBytes,
                 unconfirmedReadFraction,
                 firstKeyNumber,
-                newMgetFraction);
+                newMgetFraction,
+                coldSlotCount);
+    }
+
+    /** Returns the name of a hot key, or from {@code keyCount} on that of a cold key. */
+    public byte[] encodeKey(int keyIndex) {
+        byte[] key = ValueCodec.encodeKey(firstKeyNumber + keyIndex);
+        return keyIndex < keyCount || coldSlotCount == 0
+                ? key
+                : ("{" + keyIndex % coldSlotCount + "}" + new String(key, StandardCharsets.US_ASCII))
+                        .getBytes(StandardCharsets.US_ASCII);
     }
 
     public int getTotalKeyCount() {

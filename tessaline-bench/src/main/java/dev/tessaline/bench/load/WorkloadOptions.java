@@ -44,6 +44,13 @@ public final class WorkloadOptions {
     int coldValueSizeBytes;
 
     @Option(
+            names = "--cold-slots",
+            paramLabel = "COUNT",
+            description =
+                    "Hash slots that hold the cold keys, which makes ranges as large as in a large cluster; 0 is all.")
+    int coldSlotCount;
+
+    @Option(
             names = "--unconfirmed-read-fraction",
             paramLabel = "F",
             description = "Share of reads for keys with a pending or uncertain write.")
@@ -86,6 +93,7 @@ public final class WorkloadOptions {
                 coldValueSizeBytes,
                 unconfirmedReadFraction,
                 firstKeyNumber,
-                mgetFraction);
+                mgetFraction,
+                coldSlotCount);
     }
 }

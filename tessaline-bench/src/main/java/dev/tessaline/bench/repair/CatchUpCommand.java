@@ -7,6 +7,7 @@ import dev.tessaline.bench.load.LoadGenerator;
 import dev.tessaline.bench.load.Pacing;
 import dev.tessaline.bench.load.PhaseResult;
 import dev.tessaline.bench.load.Workload;
+import dev.tessaline.bench.resp.RespDriver;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -45,7 +46,8 @@ public final class CatchUpCommand extends RepairBenchmark implements Callable<In
     }
 
     @Override
-    void runTrials(LocalCluster nodes, LoadGenerator generator) throws IOException, InterruptedException {
+    void runTrials(LocalCluster nodes, RespDriver driver, LoadGenerator generator)
+            throws IOException, InterruptedException {
         for (int trial = 0; trial < trialCount; trial++) {
             measureOutage(nodes, generator);
         }

@@ -9,6 +9,7 @@ import dev.tessaline.bench.load.LoadGenerator;
 import dev.tessaline.bench.load.Pacing;
 import dev.tessaline.bench.load.Workload;
 import dev.tessaline.bench.load.WorkloadOptions;
+import dev.tessaline.bench.resp.RespDriver;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,7 +25,6 @@ import picocli.CommandLine.Option;
 @Command(name = "rebuild", description = "Wipes a node and measures its rebuild, idle and under the fleet workload.")
 public class RebuildCommand extends RepairBenchmark implements Callable<Integer> {
     private static final Duration WARM_UP_DURATION = Duration.ofSeconds(5);
-    private static final Duration MAX_COMPACTION_WAIT = Duration.ofMinutes(1);
 
     @Mixin
     final WorkloadOptions workload = new WorkloadOptions(Workload.createFleet(300_000));
@@ -54,9 +54,10 @@ public class RebuildCommand extends RepairBenchmark implements Callable<Integer>
     }
 
     @Override
-    void runTrials(LocalCluster nodes, LoadGenerator generator) throws IOException, InterruptedException {
+    void runTrials(LocalCluster nodes, RespDriver driver, LoadGenerator generator)
+            throws IOException, InterruptedException {
         NodeProcess node = getNodeWithoutClients(nodes);
-        double dataBytes = estimateDataBytes(generator.getWorkload());
+        double dataBytes = estimateDataBytes(generator.getWorkload(), _ -> true);
         List<String> launchers =
                 baselineLauncher == null ? List.of(node.getLauncher()) : List.of(baselineLauncher, node.getLauncher());
         waitUntilRepaired(nodes);
@@ -90,13 +91,6 @@ public class RebuildCommand extends RepairBenchmark implements Callable<Integer>
 
     /** Runs after each rebuild of {@code node}. */
     void verifyStoppedNode(NodeProcess node) throws IOException {}
-
-    /** The sizes are log-normal. */
-    double estimateDataBytes(Workload workload) {
-        double medianBytes = (double) workload.keyCount() * workload.valueSizeBytes()
-                + (double) workload.coldKeyCount() * workload.coldValueSizeBytes();
-        return medianBytes * Math.exp(workload.valueSizeSigma() * workload.valueSizeSigma() / 2);
-    }
 
     private static void measureRebuild(LocalCluster nodes, NodeProcess node, double dataBytes, String name)
             throws IOException, InterruptedException {
@@ -141,18 +135,6 @@ public class RebuildCommand extends RepairBenchmark implements Callable<Integer>
         return fetchMetric(receiver, "transfers") == 0;
     }
 
-    /** The CPU time of the preload's compactions would count as that of the first rebuild. */
-    private static void waitForCompactions(LocalCluster nodes) throws IOException, InterruptedException {
-        long endNanos = System.nanoTime() + MAX_COMPACTION_WAIT.toNanos();
-        for (NodeProcess node : nodes.getNodes()) {
-            Polling.waitUntil(
-                    node + " has no pending compaction",
-                    TIMEOUT,
-                    () -> NodeHttp.fetchMetric(node.getAddress(), "storage_pending_compaction_bytes") == 0
-                            || System.nanoTime() - endNanos > 0);
-        }
-    }
-
     private static void measureCopy(NodeProcess node) throws IOException, InterruptedException {
         node.kill();
         Path directory = node.getDataDirectory();
@@ -165,18 +147,5 @@ public class RebuildCommand extends RepairBenchmark implements Callable<Integer>
         System.out.printf(
                 "Plain copy: %d MB in %.1f s%n", DiskUsageSampler.measureUsedBytes(directory) / 1_000_000, seconds);
         Commands.run("rm", "--recursive", copy);
-    }
-
-    /** Files that a compaction deletes meanwhile are skipped. */
-    private static void evictPageCache(Path directory) throws IOException, InterruptedException {
-        Commands.run(
-                "sh",
-                "-c",
-                "sync -f \"$0\"; find \"$0\" -type f -exec dd if={} iflag=nocache count=0 status=none ';'; true",
-                directory.toString());
-    }
-
-    private static double fetchMetric(NodeProcess node, String name) throws InterruptedException {
-        return NodeHttp.fetchMetric(node.getAddress(), "streaming_" + name);
     }
 }

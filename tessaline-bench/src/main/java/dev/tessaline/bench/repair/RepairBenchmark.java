@@ -1,6 +1,7 @@
 package dev.tessaline.bench.repair;
 
 import dev.tessaline.bench.cluster.ClusterOptions;
+import dev.tessaline.bench.cluster.Commands;
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.NodeProcess;
@@ -9,18 +10,23 @@ import dev.tessaline.bench.faults.TestbedOptions;
 import dev.tessaline.bench.load.LoadGenerator;
 import dev.tessaline.bench.load.Workload;
 import dev.tessaline.bench.report.RunOptions;
+import dev.tessaline.bench.resp.RespDriver;
 import dev.tessaline.bench.resp.RespSettings;
 import dev.tessaline.core.ring.NodeAddress;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Mixin;
 
 /** A measurement between the preload and the read-back of a local cluster whose first node gets no client requests. */
 abstract class RepairBenchmark {
     static final Duration TIMEOUT = Duration.ofMinutes(60);
 
+    private static final Duration MAX_COMPACTION_WAIT = Duration.ofMinutes(1);
     private static final double MAX_REPAIR_LAG_SECONDS = 3;
 
     @Mixin
@@ -30,7 +36,8 @@ abstract class RepairBenchmark {
         options = new TestbedOptions(new ClusterOptions(3, 0, defaultMemory), new RunOptions(2));
     }
 
-    abstract void runTrials(LocalCluster nodes, LoadGenerator generator) throws IOException, InterruptedException;
+    abstract void runTrials(LocalCluster nodes, RespDriver driver, LoadGenerator generator)
+            throws IOException, InterruptedException;
 
     /** Runs before the preload. */
     void prepareNodes(LocalCluster nodes) throws IOException, InterruptedException {}
@@ -43,13 +50,48 @@ abstract class RepairBenchmark {
             driver.setHosts(nodes.getAddressesExcept(List.of(getNodeWithoutClients(nodes))));
             prepareNodes(nodes);
             generator.preloadKeys();
-            runTrials(nodes, generator);
+            runTrials(nodes, driver, generator);
             generator.readBackKeys();
         });
     }
 
     static NodeProcess getNodeWithoutClients(LocalCluster nodes) {
         return nodes.getNode(0);
+    }
+
+    /** The CPU time of the preload's compactions would count as that of the first rebuild. */
+    static void waitForCompactions(LocalCluster nodes) throws IOException, InterruptedException {
+        long endNanos = System.nanoTime() + MAX_COMPACTION_WAIT.toNanos();
+        for (NodeProcess node : nodes.getNodes()) {
+            Polling.waitUntil(
+                    node + " has no pending compaction",
+                    TIMEOUT,
+                    () -> NodeHttp.fetchMetric(node.getAddress(), "storage_pending_compaction_bytes") == 0
+                            || System.nanoTime() - endNanos > 0);
+        }
+    }
+
+    /** Files that a compaction deletes meanwhile are skipped. */
+    static void evictPageCache(Path directory) throws IOException, InterruptedException {
+        Commands.run(
+                "sh",
+                "-c",
+                "sync -f \"$0\"; find \"$0\" -type f -exec dd if={} iflag=nocache count=0 status=none ';'; true",
+                directory.toString());
+    }
+
+    static double fetchMetric(NodeProcess node, String name) throws InterruptedException {
+        return NodeHttp.fetchMetric(node.getAddress(), "streaming_" + name);
+    }
+
+    /** Returns the size of the values of the keys that pass {@code keyFilter}. The sizes are log-normal. */
+    double estimateDataBytes(Workload workload, Predicate<byte[]> keyFilter) {
+        double medianBytes = IntStream.range(0, workload.getTotalKeyCount())
+                .filter(index -> keyFilter.test(workload.encodeKey(index)))
+                .mapToDouble(index ->
+                        index < workload.keyCount() ? workload.valueSizeBytes() : workload.coldValueSizeBytes())
+                .sum();
+        return medianBytes * Math.exp(workload.valueSizeSigma() * workload.valueSizeSigma() / 2);
     }
 
     /** Waits until every node follows the change logs of all its peers. */

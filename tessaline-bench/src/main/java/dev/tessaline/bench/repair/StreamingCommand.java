@@ -1,6 +1,7 @@
 package dev.tessaline.bench.repair;
 
 import dev.tessaline.bench.cluster.AdminCommand;
+import dev.tessaline.bench.cluster.ClusterStatus;
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.NodeProcess;
@@ -9,37 +10,41 @@ import dev.tessaline.bench.load.LoadGenerator;
 import dev.tessaline.bench.load.Pacing;
 import dev.tessaline.bench.load.Workload;
 import dev.tessaline.bench.load.WorkloadOptions;
+import dev.tessaline.bench.resp.RespDriver;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Measures the rate at which ranges move, and the latency of clients meanwhile. */
+/** Measures the rate at which ranges move between running nodes, and the latency of clients meanwhile. */
 @Command(
         name = "streaming",
-        description = "Measures a join, a leave and a replacement, in an idle cluster and under the fleet workload.")
+        description = "Measures joins, leaves and replacements of running nodes, idle and under the fleet workload.")
 public final class StreamingCommand extends RepairBenchmark implements Callable<Integer> {
-    private static final Duration WARM_UP_DURATION = Duration.ofSeconds(20);
-    private static final Duration BASELINE_DURATION = Duration.ofSeconds(10);
+    private static final Duration WARM_UP_DURATION = Duration.ofSeconds(10);
+    private static final Duration BASELINE_DURATION = Duration.ofSeconds(5);
 
     @Mixin
-    final WorkloadOptions workload = new WorkloadOptions(Workload.createFleet(2_000_000));
+    final WorkloadOptions workload = new WorkloadOptions(Workload.createFleet(300_000));
 
     @Option(
             names = "--rate",
             split = ",",
             paramLabel = "RATE",
-            defaultValue = "0,20000",
-            description = "Client requests per second; the three moves run once at each rate, and 0 is idle.")
+            defaultValue = "0,33750",
+            description = "Client requests per second; one join and one leave run at each rate, and 0 is idle.")
     List<Double> rates = new ArrayList<>();
 
+    @Option(names = "--replace", description = "Replace the node at each rate instead, while it runs.")
+    boolean replace;
+
     StreamingCommand() {
-        super("4g");
+        super("1g");
     }
 
     @Override
@@ -48,95 +53,130 @@ public final class StreamingCommand extends RepairBenchmark implements Callable<
     }
 
     @Override
-    void runTrials(LocalCluster nodes, LoadGenerator generator) throws IOException, InterruptedException {
-        for (double rate : rates) {
-            waitUntilRepaired(nodes);
-            if (rate == 0) {
-                measureMoves(nodes, _ -> {});
-            } else {
-                generator.runPhase("warm-up", new Pacing.OpenLoop(rate), WARM_UP_DURATION);
-                generator.runPhase("no move", new Pacing.OpenLoop(rate), BASELINE_DURATION);
-                generator.startLoad(new Pacing.OpenLoop(rate));
-                measureMoves(nodes, generator::endPhase);
-                Thread.sleep(BASELINE_DURATION);
-                generator.stopLoad("after the moves");
-            }
-        }
-    }
-
-    private static void measureMoves(LocalCluster nodes, Consumer<String> endPhase)
+    void runTrials(LocalCluster nodes, RespDriver driver, LoadGenerator generator)
             throws IOException, InterruptedException {
-        NodeProcess replaced = getNodeWithoutClients(nodes);
-        List<NodeProcess> rack = nodes.getRackNodes(replaced.getRack());
-
-        NodeProcess joiner = nodes.addNode(replaced.getRack());
-        Move join = new Move("Join", List.of(joiner));
-        joiner.start();
-        join.waitForFirstChunk();
-        endPhase.accept("joiner starts");
-        nodes.waitUntilSettled(TIMEOUT);
-        join.printResult();
-        endPhase.accept("join");
-
-        Move leave = new Move("Leave", rack);
-        AdminCommand command = nodes.startCommand(joiner, "leave");
-        leave.waitForFirstChunk();
-        command.awaitSuccess(TIMEOUT);
-        leave.printResult();
-        endPhase.accept("leave");
-        nodes.retireNode(joiner);
-        nodes.waitUntilSettled(TIMEOUT);
-
-        replaced.kill();
-        replaced.deleteData();
-        Move replacement = new Move("Replacement", List.of(replaced));
-        replaced.start();
-        replacement.waitForFirstChunk();
-        endPhase.accept("replacement starts");
-        replaced.waitUntilReady(TIMEOUT);
-        replacement.printResult();
-        endPhase.accept("replacement");
+        NodeProcess owner = getNodeWithoutClients(nodes);
+        for (double rate : rates) {
+            prepareMove(nodes, generator, rate);
+            NodeProcess joiner = nodes.addNode(owner.getRack());
+            if (replace) {
+                joiner.setOption("--replace", owner.getName());
+            }
+            joiner.start();
+            joiner.waitUntilListening(TIMEOUT);
+            var join = new Move(owner, joiner, generator, rate);
+            join.waitForFirstByte();
+            join.waitForEnd(status -> status.findNode(joiner.getName())
+                    .filter(ClusterStatus.NodeStatus::isNormalAndUp)
+                    .isPresent());
+            nodes.waitUntilSettled(TIMEOUT);
+            double dataBytes = estimateDataBytes(generator.getWorkload(), driver.fetchReplicaTest(joiner.getAddress()));
+            join.printResult(replace ? "Replacement" : "Join", dataBytes);
+            if (replace) {
+                owner.awaitExit(TIMEOUT);
+                nodes.retireNode(owner);
+                owner.deleteData();
+                owner = joiner;
+            } else {
+                measureLeave(nodes, new Move(joiner, owner, generator, rate), dataBytes);
+            }
+        }
     }
 
-    /** Counts the bytes of records and files that some nodes receive from the creation of this object. */
+    private static void measureLeave(LocalCluster nodes, Move leave, double dataBytes)
+            throws IOException, InterruptedException {
+        prepareMove(nodes, leave.generator, leave.rate);
+        AdminCommand command = nodes.startCommand(leave.source, "leave");
+        leave.waitForFirstByte();
+        leave.waitForEnd(status -> status.findNode(leave.source.getName()).isEmpty());
+        leave.printResult("Leave", dataBytes);
+        command.awaitSuccess(TIMEOUT);
+        nodes.retireNode(leave.source);
+        leave.source.deleteData();
+    }
+
+    /** The comparisons and compactions that follow a move are not a part of the next one, so their cost is printed apart. */
+    private static void prepareMove(LocalCluster nodes, LoadGenerator generator, double rate)
+            throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        long startCpuNanos = nodes.getCpuNanos();
+        waitUntilRepaired(nodes);
+        waitForCompactions(nodes);
+        System.out.printf(
+                "Comparisons and compactions: %.1f s, and %.1f s of CPU%n",
+                (System.nanoTime() - startNanos) / 1e9, (nodes.getCpuNanos() - startCpuNanos) / 1e9);
+        evictPageCache(nodes.getDirectory());
+        if (rate > 0) {
+            generator.warmUp(new Pacing.OpenLoop(rate), WARM_UP_DURATION);
+            generator.startLoad(new Pacing.OpenLoop(rate));
+            Thread.sleep(BASELINE_DURATION);
+        }
+    }
+
+    /** One move, from its first byte until {@code receiver} has all its ranges. */
     private static final class Move {
-        private final String name;
-        private final List<NodeProcess> receivers;
-        private final double startBytes;
-        private final long startNanos = System.nanoTime();
-        private long firstChunkNanos;
+        private final NodeProcess source;
+        private final NodeProcess receiver;
+        private final LoadGenerator generator;
+        private final double rate;
 
-        Move(String name, List<NodeProcess> receivers) throws InterruptedException {
-            this.name = name;
-            this.receivers = receivers;
-            this.startBytes = fetchReceivedBytes();
+        private Totals start = new Totals(0, 0, 0, 0, 0);
+        private Totals end = start;
+
+        private record Totals(
+                long timeNanos, long sourceCpuNanos, long receiverCpuNanos, double fileBytes, double recordBytes) {}
+
+        Move(NodeProcess source, NodeProcess receiver, LoadGenerator generator, double rate) {
+            this.source = source;
+            this.receiver = receiver;
+            this.generator = generator;
+            this.rate = rate;
         }
 
-        void waitForFirstChunk() throws IOException, InterruptedException {
-            Polling.waitUntil(name + " begins to stream", TIMEOUT, () -> fetchReceivedBytes() > startBytes);
-            firstChunkNanos = System.nanoTime();
-        }
-
-        void printResult() throws InterruptedException {
-            long endNanos = System.nanoTime();
-            double megabytes = (fetchReceivedBytes() - startBytes) / 1e6;
-            double streamingSeconds = (double) (endNanos - firstChunkNanos) / 1e9;
-            System.out.printf(
-                    "%s: first chunk after %.1f s, then %,.0f MB in %.1f s until done: %.0f MB/s%n",
-                    name,
-                    (double) (firstChunkNanos - startNanos) / 1e9,
-                    megabytes,
-                    streamingSeconds,
-                    megabytes / streamingSeconds);
-        }
-
-        private double fetchReceivedBytes() throws InterruptedException {
-            double byteCount = 0;
-            for (NodeProcess receiver : receivers) {
-                byteCount += NodeHttp.fetchMetric(receiver.getAddress(), "streaming_received_bytes_total")
-                        + NodeHttp.fetchMetric(receiver.getAddress(), "streaming_received_file_bytes_total");
+        void waitForFirstByte() throws IOException, InterruptedException {
+            Polling.waitUntil(receiver + " begins a transfer", TIMEOUT, () -> {
+                start = readTotals();
+                return fetchMetric(receiver, "transfers") > 0;
+            });
+            if (rate > 0) {
+                generator.endPhase("before the move");
             }
-            return byteCount;
+        }
+
+        void waitForEnd(Predicate<ClusterStatus> isDone) throws IOException, InterruptedException {
+            Polling.waitUntil(receiver + " has its ranges", TIMEOUT, () -> {
+                end = readTotals();
+                return NodeHttp.fetchStatus(receiver.getAddress())
+                        .filter(isDone)
+                        .isPresent();
+            });
+            if (rate > 0) {
+                generator.stopLoad("move");
+            }
+        }
+
+        void printResult(String name, double dataBytes) throws IOException {
+            double seconds = (end.timeNanos - start.timeNanos) / 1e9;
+            System.out.printf(
+                    "%s: %.1f GB in %.1f s, %.0f MB/s; CPU %.2f+%.2f s/GB; %.0f MB of files and %.0f MB of records; peak memory %d MiB%n",
+                    name,
+                    dataBytes / 1e9,
+                    seconds,
+                    dataBytes / 1e6 / seconds,
+                    (end.sourceCpuNanos - start.sourceCpuNanos) / dataBytes,
+                    (end.receiverCpuNanos - start.receiverCpuNanos) / dataBytes,
+                    (end.fileBytes - start.fileBytes) / 1e6,
+                    (end.recordBytes - start.recordBytes) / 1e6,
+                    receiver.readPeakResidentBytes() >> 20);
+        }
+
+        private Totals readTotals() throws InterruptedException {
+            return new Totals(
+                    System.nanoTime(),
+                    source.getCpuNanos(),
+                    receiver.getCpuNanos(),
+                    fetchMetric(receiver, "received_file_bytes_total"),
+                    fetchMetric(receiver, "received_bytes_total"));
         }
     }
 }

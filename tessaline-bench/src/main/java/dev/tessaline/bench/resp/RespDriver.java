@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** Sends the generator's requests as RESP commands. It retries none, so every error that a node causes is counted. Thread-safe. */
 public final class RespDriver implements Driver, AutoCloseable {
@@ -68,6 +69,14 @@ public final class RespDriver implements Driver, AutoCloseable {
                 .map(node -> Objects.requireNonNullElse(SlotMap.findListedHost(loader.getHosts(), node), node))
                 .orElseThrow(
                         () -> new IllegalStateException("no slot map is loaded with routing " + settings.routing()));
+    }
+
+    /** Returns a test of whether {@code node} is a replica of a key, by its own present slot map. */
+    public Predicate<byte[]> fetchReplicaTest(NodeAddress node) {
+        SlotMap slots = SlotMap.parse(SingleCommand.execute(loaderLoop.next(), node, settings, "CLUSTER", "SLOTS")
+                .join());
+        return key -> slots.getNodes(KeyTokens.computeSlot(key)).stream()
+                .anyMatch(replica -> SlotMap.findListedHost(List.of(node), replica) != null);
     }
 
     /** Sends a command outside the checked history, and returns its reply, which must be a bulk string. */

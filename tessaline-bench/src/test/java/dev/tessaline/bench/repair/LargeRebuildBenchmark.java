@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -70,8 +71,9 @@ final class LargeRebuildBenchmark extends RebuildCommand {
     }
 
     @Override
-    double estimateDataBytes(Workload clientWorkload) {
-        return super.estimateDataBytes(clientWorkload) + super.estimateDataBytes(createTableWorkload());
+    double estimateDataBytes(Workload clientWorkload, Predicate<byte[]> keyFilter) {
+        return super.estimateDataBytes(clientWorkload, keyFilter)
+                + super.estimateDataBytes(createTableWorkload(), keyFilter);
     }
 
     private Workload createTableWorkload() {

@@ -21,6 +21,7 @@ import dev.tessaline.core.repair.purge.PurgeContext;
 import dev.tessaline.core.repair.purge.PurgeParticipant;
 import dev.tessaline.core.repair.purge.TombstoneSweeper;
 import dev.tessaline.core.repair.settings.RepairSettings;
+import dev.tessaline.core.repair.source.ExportSource;
 import dev.tessaline.core.repair.source.FileSource;
 import dev.tessaline.core.repair.source.RecordSource;
 import dev.tessaline.core.repair.transfer.TransferManager;
@@ -115,6 +116,7 @@ public final class RepairService {
                 copy.getBounds());
         new RecordSource(pulls, sharedRanges, sendThrottle, this::isCopyingRanges).registerHandlers();
         new FileSource(pulls, sendThrottle, hiddenRecordEraser::isUnfinished).registerHandlers();
+        new ExportSource(pulls, hiddenRecordEraser::isUnfinished).registerHandlers();
         new PurgeParticipant(purging, barrier, restoreMarker).registerHandler();
         copy.getFeed().detectEmptyStore();
         new ContinuousRepair(pulls, settings.polling().interval(), sharedRanges, this::isCopyingRanges).start();

@@ -1,5 +1,6 @@
 package dev.tessaline.core.store;
 
+import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import java.util.List;
 
@@ -19,6 +20,12 @@ public interface RecordLoader {
 
     /** The last operation. Success means that each appended record, or a later one, is durable and visible. */
     void commit(Completion completion);
+
+    /**
+     * The only operation: commits the records of {@code export}, which is of this range, and all of whose files are staged and
+     * verified. The result is false if the store cannot take them as files, and has stored none.
+     */
+    void commitExport(RangeExport export, Callback<Boolean> callback);
 
     /** Frees the resources. Whatever a running operation still stores takes effect before any later erasure. */
     void close();

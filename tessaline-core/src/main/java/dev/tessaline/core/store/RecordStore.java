@@ -99,6 +99,8 @@ public interface RecordStore {
 
     StoreFiles getFiles();
 
+    RangeExports getExports();
+
     /** Returns whether background work is so far behind that more bulk writes would soon make all writes wait for it. */
     default boolean isBacklogged() {
         return false;

@@ -13,6 +13,8 @@ import java.util.regex.Pattern;
  * @param version distinguishes the files that have had this name
  */
 public record StoreFile(String name, long sizeBytes, long version) implements Encodable {
+    public static final String EXPORT_PREFIX = "export-";
+
     /** A name becomes part of a path, so it cannot lead out of its directory. */
     private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9.-]{0,63}");
 
@@ -27,6 +29,11 @@ public record StoreFile(String name, long sizeBytes, long version) implements En
 
     public static long sumSizeBytes(Collection<StoreFile> files) {
         return files.stream().mapToLong(StoreFile::sizeBytes).sum();
+    }
+
+    /** Returns whether the file is of a {@link RangeExport}. Its staged copy ends with the process, and no clone deletes it. */
+    public boolean isExportFile() {
+        return name.startsWith(EXPORT_PREFIX);
     }
 
     /** Returns whether the file holds only large values, which no scan of headers reads. */

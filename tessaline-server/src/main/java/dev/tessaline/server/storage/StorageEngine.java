@@ -87,12 +87,18 @@ public final class StorageEngine implements Closeable {
         });
         Path loadDirectory = directory.getSpace().callWithReserve(directory::resetLoadDirectory);
         var committer = new Committer(directory, databases, health, settings, metrics);
+        var files = new StorageFiles(databases.records(), health, committer.getCheckpointThread(), loadDirectory);
         backend = new StorageSession.Backend(
                 databases,
                 health,
                 committer,
-                new TableLoaders(databases.records(), loadDirectory, health, committer.getCheckpointThread()),
-                new StorageFiles(databases.records(), health, committer.getCheckpointThread()),
+                new TableLoaders(
+                        databases.records(),
+                        loadDirectory,
+                        files.getStaging(),
+                        health,
+                        committer.getCheckpointThread()),
+                files,
                 new PurgeScanner(databases.records()),
                 new PointReader(databases.records(), health),
                 new BackgroundReader("storage-scan", SCAN_THREAD_COUNT, health),

@@ -2,13 +2,17 @@ package dev.tessaline.server.storage;
 
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.store.RangeExport;
+import dev.tessaline.core.store.RangeExports;
 import dev.tessaline.core.store.StorageException;
 import dev.tessaline.core.store.StoreFile;
 import dev.tessaline.core.store.StoreFiles;
 import dev.tessaline.server.storage.clone.ChunkIo;
+import dev.tessaline.server.storage.clone.RangeExporter;
 import dev.tessaline.server.storage.clone.SnapshotInstaller;
 import dev.tessaline.server.storage.clone.StagingDirectory;
 import dev.tessaline.server.storage.clone.StoreSnapshot;
@@ -37,12 +41,17 @@ final class StorageFiles implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageFiles.class);
     private static final int CHUNK_THREAD_COUNT = 8;
 
+    private static final int EXPORT_THREAD_COUNT = 2;
+
     private final RecordDatabase records;
     private final StorageHealth health;
     private final Executor checkpointThread;
     private final StoreSnapshot snapshot;
+    private final RangeExporter exporter;
     private final StagingDirectory staging;
     private final ThreadPoolExecutor chunkThreads = StorageThreads.createPool("storage-file", CHUNK_THREAD_COUNT);
+
+    private final ThreadPoolExecutor exportThreads = StorageThreads.createPool("storage-export", EXPORT_THREAD_COUNT);
 
     /** Runs the operations on whole directories, in the order of their calls. */
     private final ThreadPoolExecutor directoryThread = StorageThreads.createPool("storage-clone", 1);
@@ -52,14 +61,15 @@ final class StorageFiles implements AutoCloseable {
 
     private volatile boolean closed;
 
-    StorageFiles(RecordDatabase records, StorageHealth health, Executor checkpointThread) {
+    StorageFiles(RecordDatabase records, StorageHealth health, Executor checkpointThread, Path exportDirectory) {
         this.records = records;
         this.health = health;
         this.checkpointThread = checkpointThread;
         Path directory = health.getDirectory().getRecordsDirectory();
         var io = new ChunkIo(records.hot().getLog().isDirectIo());
-        snapshot = new StoreSnapshot(records, io, directory.resolve("snapshot"), checkpointThread);
-        staging = new StagingDirectory(io, directory.resolve("clone"));
+        snapshot = new StoreSnapshot(records, io, directory.resolve("snapshot"), exportDirectory, checkpointThread);
+        exporter = new RangeExporter(snapshot);
+        staging = new StagingDirectory(io, directory.resolve("clone"), exportDirectory);
         if (Files.exists(snapshot.directory())) {
             openSession(Runnable::run).deleteSnapshot();
         }
@@ -69,11 +79,20 @@ final class StorageFiles implements AutoCloseable {
         return new Session(loop);
     }
 
+    RangeExports openExports(Executor loop) {
+        return new Session(loop);
+    }
+
+    StagingDirectory getStaging() {
+        return staging;
+    }
+
     /** Waits for the running operations, which end early. */
     @Override
     public void close() {
         closed = true;
         chunkThreads.close();
+        exportThreads.close();
         directoryThread.close();
     }
 
@@ -141,7 +160,7 @@ final class StorageFiles implements AutoCloseable {
         }
     }
 
-    private final class Session implements StoreFiles {
+    private final class Session implements StoreFiles, RangeExports {
         private final Executor loop;
 
         Session(Executor loop) {
@@ -207,6 +226,47 @@ final class StorageFiles implements AutoCloseable {
                     () -> StorageFiles.this.installSnapshot(files, ranges, cancelled),
                     completion);
             return () -> cancelled.set(true);
+        }
+
+        @Override
+        public void createExport(
+                long id, TokenRange range, long minBytes, long targetBytes, Callback<@Nullable RangeExport> callback) {
+            this.<@Nullable RangeExport>submit(
+                    exportThreads,
+                    () -> {
+                        try {
+                            return exporter.createExport(
+                                    id, range, minBytes, targetBytes, StorageFiles.this::checkUsable);
+                        } catch (IOException e) {
+                            LOGGER.warn(
+                                    "Cannot export range {}, so it is streamed: {}",
+                                    range,
+                                    health.reportFailure(e).getMessage());
+                            throw e;
+                        }
+                    },
+                    callback);
+        }
+
+        @Override
+        public void deleteExport(long id) {
+            submitLocked(
+                    directoryThread, stagingLock.readLock(), () -> exporter.deleteExport(id), this::logFailedDeletion);
+        }
+
+        @Override
+        public void checkImportable(TokenRange range, Callback<Boolean> callback) {
+            submit(chunkThreads, () -> records.cold().isImportable(range), callback);
+        }
+
+        @Override
+        public void deleteStagedFiles(RangeExport export) {
+            DiskSpace.Action deletion = () -> {
+                for (StoreFile file : export.files()) {
+                    Files.deleteIfExists(staging.getPath(file));
+                }
+            };
+            submitLocked(directoryThread, stagingLock.readLock(), deletion, this::logFailedDeletion);
         }
 
         private void logFailedDeletion(@Nullable Exception failure) {

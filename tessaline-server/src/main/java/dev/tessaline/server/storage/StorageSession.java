@@ -14,6 +14,7 @@ import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.store.PackedRecords;
 import dev.tessaline.core.store.Page;
+import dev.tessaline.core.store.RangeExports;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.RecordLoader;
@@ -140,6 +141,11 @@ final class StorageSession implements RecordStore, MetadataStore {
     @Override
     public StoreFiles getFiles() {
         return backend.files().openSession(loop);
+    }
+
+    @Override
+    public RangeExports getExports() {
+        return backend.files().openExports(loop);
     }
 
     @Override

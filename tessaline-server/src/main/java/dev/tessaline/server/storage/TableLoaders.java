@@ -1,12 +1,15 @@
 package dev.tessaline.server.storage;
 
 import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.RangeExport;
 import dev.tessaline.core.store.RecordLoader;
 import dev.tessaline.core.store.RecordStore;
 import dev.tessaline.core.store.StorageException;
+import dev.tessaline.server.storage.clone.StagingDirectory;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import dev.tessaline.server.storage.records.TableLoad;
 import java.io.Closeable;
@@ -30,6 +33,7 @@ final class TableLoaders implements Closeable {
 
     private final RecordDatabase records;
     private final Path directory;
+    private final StagingDirectory staging;
     private final StorageHealth health;
     private final Executor checkpointThread;
     private final RecentRecordBudget recentRecords;
@@ -44,7 +48,13 @@ final class TableLoaders implements Closeable {
     }
 
     /** @param directory an empty directory for the files that are being written */
-    TableLoaders(RecordDatabase records, Path directory, StorageHealth health, Executor checkpointThread) {
+    TableLoaders(
+            RecordDatabase records,
+            Path directory,
+            StagingDirectory staging,
+            StorageHealth health,
+            Executor checkpointThread) {
+        this.staging = staging;
         this.records = records;
         this.directory = directory;
         this.health = health;
@@ -98,12 +108,33 @@ final class TableLoaders implements Closeable {
 
         @Override
         public void commit(Completion completion) {
+            runStep(
+                    loadThreads,
+                    this::finishFiles,
+                    Completions.continueWith(completion, () -> runIngestion(this::ingestFiles, completion)));
+        }
+
+        @Override
+        public void commitExport(RangeExport export, Callback<Boolean> callback) {
+            Step ingestion = () -> {
+                health.getSpace().checkNotFull();
+                health.getDirectory().upgradeFormat(FeatureLevel.LEVEL_5);
+                return load.ingestExport(export, staging::getPath, () -> closed);
+            };
+            runIngestion(ingestion, failure -> {
+                if (failure == null) {
+                    callback.onSuccess(load.hasRecords());
+                } else {
+                    callback.onFailure(failure);
+                }
+            });
+        }
+
+        private void runIngestion(Step ingestion, Completion completion) {
             Runnable logShadowedRecords = () -> runStep(loadThreads, load::findShadowedRecords, completion);
             Runnable awaitRunningWrites =
                     () -> session.writeAll(List.of(), Completions.continueWith(completion, logShadowedRecords));
-            Runnable ingestFiles = () -> runStep(
-                    checkpointThread, this::ingestFiles, Completions.continueWith(completion, awaitRunningWrites));
-            runStep(loadThreads, this::finishFiles, Completions.continueWith(completion, ingestFiles));
+            runStep(checkpointThread, ingestion, Completions.continueWith(completion, awaitRunningWrites));
         }
 
         @Override

@@ -19,7 +19,6 @@ import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import dev.tessaline.server.storage.records.Checkpoint;
 import dev.tessaline.server.storage.records.RecordDatabase;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +32,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -183,17 +181,17 @@ class StoreCloneTest {
                     .filter(candidate -> candidate.name().contains(kind))
                     .max(Comparator.comparingLong(StoreFile::sizeBytes))
                     .orElseThrow();
-            byte[] contents = readFile(file);
+            byte[] contents = source.readFile(file);
             for (int offset = 0; offset < contents.length; offset++) {
                 byte[] changed = contents.clone();
                 changed[offset] ^= 0x10;
-                if (stageFile(file, changed)) {
+                if (receiver.stageFile(file, changed)) {
                     undetectedChanges.add("%s of %d bytes at %d".formatted(file.name(), contents.length, offset));
                 }
             }
-            assertThat(stageFile(file, Arrays.copyOf(contents, contents.length - 1)))
+            assertThat(receiver.stageFile(file, Arrays.copyOf(contents, contents.length - 1)))
                     .isFalse();
-            assertThat(stageFile(file, contents)).isTrue();
+            assertThat(receiver.stageFile(file, contents)).isTrue();
         }
 
         assertThat(undetectedChanges).isEmpty();
@@ -261,26 +259,10 @@ class StoreCloneTest {
 
     private void cloneRanges(RangeSet ranges) {
         List<StoreFile> files = TestStore.query(source.session.getFiles()::createSnapshot);
-        files.forEach(file -> assertThat(stageFile(file, readFile(file)))
+        files.forEach(file -> assertThat(receiver.stageFile(file, source.readFile(file)))
                 .as("%s is valid", file)
                 .isTrue());
         mutate(completion -> receiver.session.getFiles().installSnapshot(files, ranges, completion));
-    }
-
-    private byte[] readFile(StoreFile file) {
-        var contents = new ByteArrayOutputStream();
-        while (contents.size() < file.sizeBytes()) {
-            contents.writeBytes(Objects.requireNonNull(TestStore.<byte @Nullable []>query(
-                    callback -> source.session.getFiles().readChunk(file, contents.size(), 50_000, callback))));
-        }
-        return contents.toByteArray();
-    }
-
-    /** Returns the result of the verification. */
-    private boolean stageFile(StoreFile file, byte[] contents) {
-        StoreFiles staging = receiver.session.getFiles();
-        mutate(completion -> staging.writeChunk(file, 0, contents, completion));
-        return TestStore.<Boolean>query(callback -> staging.verifyStagedFile(file, callback));
     }
 
     /** Moves all records of the source to its tables, and opens it again with {@code settings}. */

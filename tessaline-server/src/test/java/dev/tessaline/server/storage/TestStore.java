@@ -24,18 +24,22 @@ import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.RecordLoader;
 import dev.tessaline.core.store.RecordStore;
+import dev.tessaline.core.store.StoreFile;
+import dev.tessaline.core.store.StoreFiles;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DiskLease;
 import dev.tessaline.server.storage.directory.DiskProof;
 import dev.tessaline.server.storage.memory.StorageSettings;
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -45,6 +49,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A storage engine with blocking methods. Callbacks run on the engine's threads. */
 final class TestStore implements Closeable {
@@ -209,8 +214,12 @@ final class TestStore implements Closeable {
 
     /** Allows the log to grow. */
     void activateLatestFormat() {
+        activateLevel(FeatureLevel.LEVEL_3);
+    }
+
+    void activateLevel(FeatureLevel level) {
         var batch = new MetadataBatch();
-        batch.setFeatureLevel(FeatureLevel.LEVEL_3);
+        batch.setFeatureLevel(level);
         mutate(completion -> metadata.write(batch, completion));
     }
 
@@ -220,6 +229,22 @@ final class TestStore implements Closeable {
         while (readChanges(cursor, RangeSet.EMPTY, 1) != null) {
             writeAll(createRecords((int) (session.getChangeCursor().position() / 100_000), 1, 100_000));
         }
+    }
+
+    byte[] readFile(StoreFile file) {
+        var contents = new ByteArrayOutputStream();
+        while (contents.size() < file.sizeBytes()) {
+            contents.writeBytes(Objects.requireNonNull(TestStore.<byte @Nullable []>query(
+                    callback -> session.getFiles().readChunk(file, contents.size(), 50_000, callback))));
+        }
+        return contents.toByteArray();
+    }
+
+    /** Returns the result of the verification. */
+    boolean stageFile(StoreFile file, byte[] contents) {
+        StoreFiles staging = session.getFiles();
+        mutate(completion -> staging.writeChunk(file, 0, contents, completion));
+        return TestStore.<Boolean>query(callback -> staging.verifyStagedFile(file, callback));
     }
 
     List<KeyedValue> scanAll() {

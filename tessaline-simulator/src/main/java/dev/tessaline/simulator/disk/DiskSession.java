@@ -14,6 +14,7 @@ import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.store.PackedRecords;
 import dev.tessaline.core.store.Page;
+import dev.tessaline.core.store.RangeExports;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.RecordLoader;
@@ -47,7 +48,9 @@ public final class DiskSession implements RecordStore, MetadataStore {
     private final EventLoop loop;
     private final MutationQueue mutations;
     private final RandomGenerator random;
+    private final SimulatedExports exports;
     private final StoreFiles files;
+
     private RangeSet loadingRanges = RangeSet.EMPTY;
 
     DiskSession(SimulatedDisk disk, EventLoop loop, MutationQueue mutations, RandomGenerator random) {
@@ -55,7 +58,9 @@ public final class DiskSession implements RecordStore, MetadataStore {
         this.loop = loop;
         this.mutations = mutations;
         this.random = random;
-        this.files = new SimulatedFiles(disk, this, mutations, random);
+
+        this.exports = new SimulatedExports(disk, this, random);
+        this.files = new SimulatedFiles(disk, this, mutations, exports, random);
     }
 
     @Override
@@ -133,6 +138,11 @@ public final class DiskSession implements RecordStore, MetadataStore {
     @Override
     public StoreFiles getFiles() {
         return files;
+    }
+
+    @Override
+    public RangeExports getExports() {
+        return exports;
     }
 
     @Override

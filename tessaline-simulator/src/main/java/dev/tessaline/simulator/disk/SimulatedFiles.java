@@ -30,11 +30,18 @@ final class SimulatedFiles implements StoreFiles {
     private final SimulatedDisk disk;
     private final DiskSession session;
     private final MutationQueue mutations;
+    private final SimulatedExports exports;
     private final RandomGenerator random;
     private Map<StoreFile, byte[]> tableFiles = new LinkedHashMap<>();
     private Map<StoreFile, byte[]> snapshotFiles = Map.of();
 
-    SimulatedFiles(SimulatedDisk disk, DiskSession session, MutationQueue mutations, RandomGenerator random) {
+    SimulatedFiles(
+            SimulatedDisk disk,
+            DiskSession session,
+            MutationQueue mutations,
+            SimulatedExports exports,
+            RandomGenerator random) {
+        this.exports = exports;
         this.disk = disk;
         this.session = session;
         this.mutations = mutations;
@@ -71,7 +78,7 @@ final class SimulatedFiles implements StoreFiles {
         if (random.nextDouble() < TABLE_DELETION_PROBABILITY) {
             tableFiles.remove(file);
         }
-        byte[] contents = snapshotFiles.getOrDefault(file, tableFiles.get(file));
+        byte[] contents = snapshotFiles.getOrDefault(file, tableFiles.getOrDefault(file, exports.findContents(file)));
         int end = (int) Math.min(file.sizeBytes(), offset + Math.max(MIN_CHUNK_BYTES, maxBytes));
         session.<byte @Nullable []>readLater(
                 () -> contents == null ? null : disk.getStagingArea().damageRead(contents, (int) offset, end),
@@ -107,11 +114,7 @@ final class SimulatedFiles implements StoreFiles {
 
     @Override
     public Cancellable installSnapshot(List<StoreFile> files, RangeSet ranges, Completion completion) {
-        List<KeyedValue> records = new ArrayList<>();
-        for (StoreFile file : files) {
-            records.addAll(
-                    new WireReader(disk.getStagingArea().getVerifiedContents(file)).readList(KeyedValue::decode));
-        }
+        List<KeyedValue> records = readStagedRecords(disk, files);
         records.removeIf(record -> !ranges.contains(record.key().getToken()));
         var refused = new AtomicBoolean();
         mutations.submitRecords(
@@ -140,13 +143,24 @@ final class SimulatedFiles implements StoreFiles {
                         .add(new KeyedValue(key, value)));
         Map<StoreFile, byte[]> files = new LinkedHashMap<>();
         for (List<KeyedValue> records : parts) {
-            var writer = new WireWriter();
-            writer.writeList(records);
-            byte[] contents = writer.toByteArray();
-            files.put(
-                    new StoreFile("table-" + files.size(), contents.length, StagingArea.hashContents(contents)),
-                    contents);
+            addFile("table-" + files.size(), records, files);
         }
         return files;
+    }
+
+    static void addFile(String name, List<KeyedValue> records, Map<StoreFile, byte[]> files) {
+        var writer = new WireWriter();
+        writer.writeList(records);
+        byte[] contents = writer.toByteArray();
+        files.put(new StoreFile(name, contents.length, StagingArea.hashContents(contents)), contents);
+    }
+
+    static List<KeyedValue> readStagedRecords(SimulatedDisk disk, List<StoreFile> files) {
+        List<KeyedValue> records = new ArrayList<>();
+        for (StoreFile file : files) {
+            records.addAll(
+                    new WireReader(disk.getStagingArea().getVerifiedContents(file)).readList(KeyedValue::decode));
+        }
+        return records;
     }
 }

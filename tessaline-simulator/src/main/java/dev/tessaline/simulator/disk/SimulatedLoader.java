@@ -1,9 +1,11 @@
 package dev.tessaline.simulator.disk;
 
 import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.RangeExport;
 import dev.tessaline.core.store.RecordLoader;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +20,7 @@ final class SimulatedLoader implements RecordLoader {
     private final DiskSession session;
     private final MutationQueue mutations;
     private final TokenRange range;
+
     private final List<KeyedValue> stagedRecords = new ArrayList<>();
     private @Nullable Key lastKey;
 
@@ -46,6 +49,28 @@ final class SimulatedLoader implements RecordLoader {
     @Override
     public void commit(Completion completion) {
         mutations.submitRecords(() -> stagedRecords.forEach(disk::loadRecord), completion);
+    }
+
+    @Override
+    public void commitExport(RangeExport export, Callback<Boolean> callback) {
+        if (!export.range().equals(range)) {
+            throw new IllegalArgumentException("export must be of range %s, got %s".formatted(range, export.range()));
+        }
+        List<KeyedValue> records = SimulatedFiles.readStagedRecords(disk, export.files());
+        boolean accepted = !disk.getStagingArea().drawRefusal();
+        mutations.submitRecords(
+                () -> {
+                    if (accepted) {
+                        records.forEach(disk::loadRecord);
+                    }
+                },
+                failure -> {
+                    if (failure == null) {
+                        callback.onSuccess(accepted);
+                    } else {
+                        callback.onFailure(failure);
+                    }
+                });
     }
 
     @Override

@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
 /** The staged files of one disk, which outlive its processes, and the damage that files suffer on their way. */
 public final class StagingArea {
     private static final double DEFAULT_DAMAGE_PROBABILITY = 0.05;
+    private static final double DEFAULT_REFUSAL_PROBABILITY = 0.05;
     private static final long FNV_PRIME = 0x100000001b3L;
 
     private final RandomGenerator random;
@@ -19,6 +20,7 @@ public final class StagingArea {
     private final Set<StoreFile> verifiedFiles = new HashSet<>();
     private double damageProbability = DEFAULT_DAMAGE_PROBABILITY;
     private int tableVerificationCount;
+    private double refusalProbability = DEFAULT_REFUSAL_PROBABILITY;
 
     StagingArea(RandomGenerator random) {
         this.random = random;
@@ -27,6 +29,15 @@ public final class StagingArea {
     /** Sets the probability that the first chunk of a file has a wrong byte when this disk reads it for a peer. */
     public void setDamageProbability(double probability) {
         damageProbability = probability;
+    }
+
+    /** Sets the probability that this disk refuses a step of an export, as if its range were too small or its tables had a row there. */
+    public void setRefusalProbability(double probability) {
+        refusalProbability = probability;
+    }
+
+    boolean drawRefusal() {
+        return random.nextDouble() < refusalProbability;
     }
 
     public long getSizeBytes() {
@@ -69,11 +80,18 @@ public final class StagingArea {
     /** A new process must verify each file again. */
     void forgetVerifications() {
         verifiedFiles.clear();
+        contentsByFile.keySet().removeIf(StoreFile::isExportFile);
     }
 
     void retainFiles(List<StoreFile> files) {
-        contentsByFile.keySet().retainAll(files);
-        verifiedFiles.retainAll(files);
+        deleteFiles(contentsByFile.keySet().stream()
+                .filter(file -> !file.isExportFile() && !files.contains(file))
+                .toList());
+    }
+
+    void deleteFiles(List<StoreFile> files) {
+        files.forEach(contentsByFile::remove);
+        files.forEach(verifiedFiles::remove);
     }
 
     void writeChunk(StoreFile file, int offset, byte[] bytes) {

@@ -94,6 +94,7 @@ public final class SeedRun {
         counts.put("virtual seconds", context.scheduler.getTime().toSeconds());
         counts.put("claims withdrawn", cluster.getNodes().sumCounter("ownership_events", "event", "claim_withdrawn"));
         counts.put("stores cloned", cluster.getNodes().sumCounter("streaming_clones"));
+        counts.put("exports imported", cluster.getNodes().sumCounter("streaming_imports"));
         counts.put("copies replaced by a clone", cluster.getNodes().sumCounter("streaming_replaced_copies"));
         counts.put("requests forwarded", cluster.getNodes().sumCounter("coordinator_forwarded"));
         counts.put("nodes excluded by healing", cluster.getNodes().sumCounter("healing_started"));

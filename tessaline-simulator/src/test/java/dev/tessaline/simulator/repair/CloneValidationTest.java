@@ -79,11 +79,12 @@ class CloneValidationTest {
     }
 
     @Test
-    void aFewOfTheSourcesRangesAreStreamed() {
+    void aFewOfTheSourcesRangesAreNotCloned() {
         RangeSet ranges = RangeSet.of(new TokenRange(0, Long.MAX_VALUE));
 
         assertThat(receiver.startTransfer(source, ranges).waitForMergedRanges()).isEqualTo(ranges);
-        assertThat(receiver.getCount("streaming_received_file_bytes")).isZero();
+        assertThat(receiver.getCount("streaming_clones")).isZero();
+        assertThat(receiver.getRecords().keySet()).allMatch(key -> ranges.contains(key.getToken()));
     }
 
     @Test

@@ -4,12 +4,14 @@ import dev.tessaline.core.repair.persistence.ChangeLogGaps;
 import dev.tessaline.core.repair.protocol.RepairException;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.RangeExport;
 import dev.tessaline.core.store.RecordLoader;
 import dev.tessaline.core.store.RecordStore;
 import java.time.Duration;
@@ -105,6 +107,22 @@ public final class RangeLoads {
         }
 
         @Override
+        public void commitExport(RangeExport export, Callback<Boolean> callback) {
+            referenceCount++;
+            loader.commitExport(
+                    export,
+                    Callback.of(
+                            accepted -> {
+                                finishOperation(null);
+                                callback.onSuccess(accepted);
+                            },
+                            failure -> {
+                                finishOperation(failure);
+                                callback.onFailure(failure);
+                            }));
+        }
+
+        @Override
         public void close() {
             loader.close();
             releaseReference();
@@ -113,12 +131,16 @@ public final class RangeLoads {
         private Completion trackOperation(Completion completion) {
             referenceCount++;
             return failure -> {
-                releaseReference();
-                if (failure != null && referenceCount > 0) {
-                    backoffEndNanos = clock.getTimeNanos() + FAILURE_BACKOFF.toNanos();
-                }
+                finishOperation(failure);
                 completion.onComplete(failure);
             };
+        }
+
+        private void finishOperation(@Nullable Exception failure) {
+            releaseReference();
+            if (failure != null && referenceCount > 0) {
+                backoffEndNanos = clock.getTimeNanos() + FAILURE_BACKOFF.toNanos();
+            }
         }
 
         private void releaseReference() {

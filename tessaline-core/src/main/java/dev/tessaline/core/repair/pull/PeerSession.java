@@ -54,10 +54,13 @@ public final class PeerSession implements LocalCopy.Writer {
     private final Priority priority;
     private final IntervalSnapshot<PurgeBounds> initialBounds;
     private final Duration timeout;
+    private final int failureCount;
     private final boolean retry;
     private final Consumer<Exception> onFailure;
     private final Set<Throttle.Permit> permits = new LinkedHashSet<>();
     private final Set<RecordLoader> loaders = new LinkedHashSet<>();
+    private final Set<Runnable> cleanups = new LinkedHashSet<>();
+
     private @Nullable Long peerProcessId;
     private @Nullable Long lastProgressNanos;
     private RangeSet rangesWithoutPurges = RangeSet.EMPTY;
@@ -83,6 +86,7 @@ public final class PeerSession implements LocalCopy.Writer {
         this.initialBounds = context.copy().getBounds().getSnapshot();
         this.timeout =
                 context.settings().requestTimeout().multipliedBy(1L << Math.min(failureCount, MAX_TIMEOUT_DOUBLINGS));
+        this.failureCount = failureCount;
         this.retry = failureCount > 0;
         this.onFailure = onFailure;
     }
@@ -98,6 +102,35 @@ public final class PeerSession implements LocalCopy.Writer {
 
     Priority getPriority() {
         return priority;
+    }
+
+    /** Returns the number of attempts that have failed since the last progress. */
+    public int getFailureCount() {
+        return failureCount;
+    }
+
+    /** Returns a session that can end without this one, and whose failure is that of this one. The caller closes it. */
+    PeerSession openSubsession() {
+        var subsession = new PeerSession(context, peer, ranges, priority, failureCount, this::abort);
+        subsession.peerProcessId = peerProcessId;
+        return subsession;
+    }
+
+    /** Runs {@code cleanup} at the end of this session, unless {@link #runCleanup} has. */
+    void addCleanup(Runnable cleanup) {
+        cleanups.add(cleanup);
+    }
+
+    void runCleanup(Runnable cleanup) {
+        if (cleanups.remove(cleanup)) {
+            cleanup.run();
+        }
+    }
+
+    /** Counts bytes of files as progress. */
+    void addMergedBytes(int byteCount) {
+        mergedBytes += byteCount;
+        lastProgressNanos = context.getTimeNanos();
     }
 
     public long getMergedBytes() {
@@ -252,10 +285,14 @@ public final class PeerSession implements LocalCopy.Writer {
 
     void commitLoader(RecordLoader loader, Runnable onDurable) {
         loader.commit(failure -> continueIfOpen(failure, () -> {
-            loaders.remove(loader);
-            loader.close();
+            closeLoader(loader);
             onDurable.run();
         }));
+    }
+
+    void closeLoader(RecordLoader loader) {
+        loaders.remove(loader);
+        loader.close();
     }
 
     /** Merges the peer's present records of {@code keys}, and runs {@code onDurable}. */
@@ -290,6 +327,7 @@ public final class PeerSession implements LocalCopy.Writer {
         permits.forEach(permit -> permit.release(0));
         loaders.forEach(RecordLoader::close);
         loaders.clear();
+        List.copyOf(cleanups).forEach(this::runCleanup);
         context.copy().removeWriter(this);
     }
 

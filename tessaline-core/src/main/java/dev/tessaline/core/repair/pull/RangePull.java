@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Merges whole ranges from a peer without a cursor. Where the local copy has records, it compares block hashes and
- * fetches only the records that differ. Work that does not fit in one request is halved until every slot is busy.
+ * fetches only the records that differ. Elsewhere it imports files if it can, and otherwise streams records.
+ * Work that does not fit in one request is halved until every slot is busy.
  */
 public final class RangePull {
 
@@ -44,6 +45,11 @@ public final class RangePull {
 
         /** Every record that the source held in {@code ranges} when the pull began, or a later one, is durable here. */
         void onPulled(RangeSet ranges);
+
+        /** Returns whether every record that the source holds in {@code range} may be stored without being looked at. */
+        default boolean admitsFiles(TokenRange range) {
+            return false;
+        }
     }
 
     public RangePull(PullContext context, PeerSession session, int maxRunningCount, Listener listener) {
@@ -56,7 +62,10 @@ public final class RangePull {
     /** Pulls both sets. {@code emptyRanges} are known to hold next to nothing here, so comparing them would not pay. */
     public void start(RangeSet comparedRanges, RangeSet emptyRanges) {
         addComparison(comparedRanges);
-        addLoad(emptyRanges, null);
+        List<TokenRange> exportedRanges =
+                emptyRanges.getRanges().stream().filter(listener::admitsFiles).toList();
+        addLoad(emptyRanges.subtract(RangeSet.of(exportedRanges)), null);
+        exportedRanges.forEach(this::addExport);
         startSteps();
     }
 
@@ -76,6 +85,12 @@ public final class RangePull {
                     context, session, listener, false, next -> continueStream(ranges, next, this::addStream));
             waitingSteps.push(() -> step.requestChunk(new ScanPosition(ranges, afterKey)));
         }
+    }
+
+    private void addExport(TokenRange range) {
+        waitingSteps.push(() -> session.runThrottled(
+                context.loadThrottle(),
+                permit -> new ExportStep(context, session, listener, new ExportListener(permit)).start(range)));
     }
 
     /** A step of a load can last a whole range, so the ranges are spread over the idle slots at once. */
@@ -177,5 +192,32 @@ public final class RangePull {
         long lastToken = list.size() > 1 ? middle.last() : middle.first() + ((middle.last() - middle.first()) >>> 1);
         RangeSet firstHalf = Intervals.getPrefix(ranges, lastToken);
         return List.of(ranges.subtract(firstHalf), firstHalf);
+    }
+
+    private final class ExportListener implements ExportStep.Listener {
+        private final Throttle.Permit permit;
+
+        ExportListener(Throttle.Permit permit) {
+            this.permit = permit;
+        }
+
+        @Override
+        public void onRemainder(TokenRange range) {
+            addExport(range);
+            startSteps();
+        }
+
+        @Override
+        public void onDurable(TokenRange range) {
+            permit.release(0);
+            finishStep(RangeSet.of(range));
+        }
+
+        @Override
+        public void onRefused(TokenRange range) {
+            permit.release(0);
+            addLoad(RangeSet.of(range), null);
+            finishStep(RangeSet.EMPTY);
+        }
     }
 }

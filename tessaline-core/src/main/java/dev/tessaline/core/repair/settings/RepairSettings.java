@@ -57,7 +57,8 @@ public record RepairSettings(Streaming streaming, Polling polling, Purging purgi
      *
      * @param chunkBytes a chunk ends with the record that reaches this size
      * @param loadBytes a new copy makes the chunks of a range durable together, up to this size
-     * @param minCloneBytes a store with fewer bytes of table files is streamed, which keeps its hot keys in the log
+     * @param minCloneBytes a store with fewer bytes of table files is streamed, which keeps its hot keys in the log. The
+     *     highest value also disables exports
      * @param pageHeaderCount the number of keys that one request compares, or reads from the change log
      * @param maxConcurrentChunks the chunks that a node receives at a time, and the chunks that it reads for others
      * @param bytesPerSecond the rate at which a node receives chunks, and the rate at which it sends them
@@ -79,6 +80,15 @@ public record RepairSettings(Streaming streaming, Polling polling, Purging purgi
             Arguments.checkRange("pageHeaderCount", pageHeaderCount, 1, 1 << 16);
             Arguments.checkRange("maxConcurrentChunks", maxConcurrentChunks, 1, 256);
             Arguments.checkRange("bytesPerSecond", bytesPerSecond, 1L, Long.MAX_VALUE);
+        }
+
+        /** Returns the size of files below which a range is streamed, since an export costs some ten syncs. */
+        public long getMinExportBytes() {
+            return minCloneBytes / 16;
+        }
+
+        public long getTargetExportBytes() {
+            return 2L * loadBytes;
         }
 
         /** Returns whether a load that has this size and age should be committed. */

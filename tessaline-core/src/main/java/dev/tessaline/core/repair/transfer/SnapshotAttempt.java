@@ -1,5 +1,6 @@
 package dev.tessaline.core.repair.transfer;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ownership.transfer.RangeTransfer;
@@ -18,6 +19,7 @@ import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalMap;
 import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Completion;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +31,9 @@ import java.util.function.Function;
  * must show a valid state and the same purge bounds. The local copy then inherits those bounds and the source's cursor.
  */
 final class SnapshotAttempt implements RangePull.Listener {
+    /** A failed attempt loses its unfinished exports, which are larger than the steps of a stream. */
+    private static final int MAX_EXPORT_FAILURE_COUNT = 2;
+
     private final PullContext context;
     private final PeerSession session;
     private final RangeTransfer.Listener listener;
@@ -91,6 +96,22 @@ final class SnapshotAttempt implements RangePull.Listener {
         context.copy().inheritFromSource(session.getPeer(), description, Intervals.select(sourceBounds, ranges));
         listener.onMerged(ranges);
         finishRanges(ranges);
+    }
+
+    /** A restore writes to owned ranges outside the log and the purge rules, so it is left to the stream of records. */
+    @Override
+    public boolean admitsFiles(TokenRange range) {
+        RangeSet ranges = RangeSet.of(range);
+        return context.localProcess().isActive(FeatureLevel.LEVEL_5)
+                && context.settings().minCloneBytes() < Long.MAX_VALUE
+                && session.getFailureCount() <= MAX_EXPORT_FAILURE_COUNT
+                && context.copy().getRestoreMarker().getBackupId() == null
+                && findIntervals(
+                                ranges,
+                                (local, source) -> !source.replica().voting()
+                                        || source.bounds().partial()
+                                        || source.bounds().predatesPurgeOf(local))
+                        .isEmpty();
     }
 
     /** No purge round advances while an owner does not vote, so a voting source's replicated round bounds every purged round. */

@@ -17,10 +17,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The copies of another node's files, in {@code directory}. Only a verification tells whether one is complete, so
+ * The copies of another node's files, in {@code directory}, or for exports in {@code exportDirectory}.
+ * Only a verification tells whether one is complete, so
  * there is no other state to recover after a crash. Every method blocks. Thread-safe.
  */
-public record StagingDirectory(ChunkIo io, Path directory) {
+public record StagingDirectory(ChunkIo io, Path directory, Path exportDirectory) {
     private static final Logger LOGGER = LoggerFactory.getLogger(StagingDirectory.class);
 
     public void retainFiles(List<StoreFile> files) throws IOException {
@@ -40,7 +41,7 @@ public record StagingDirectory(ChunkIo io, Path directory) {
 
     public void writeChunk(StoreFile file, long offset, byte[] bytes) throws IOException {
         if (offset == 0) {
-            Files.createDirectories(directory);
+            Files.createDirectories(getPath(file).getParent());
         }
         io.writeChunk(getPath(file), offset, bytes, 0, bytes.length);
     }
@@ -61,8 +62,9 @@ public record StagingDirectory(ChunkIo io, Path directory) {
         return false;
     }
 
-    Path getPath(StoreFile file) {
-        return directory.resolve("%x-%x-%s".formatted(file.version(), file.sizeBytes(), file.name()));
+    public Path getPath(StoreFile file) {
+        return (file.isExportFile() ? exportDirectory : directory)
+                .resolve("%x-%x-%s".formatted(file.version(), file.sizeBytes(), file.name()));
     }
 
     /** One thread reads all these files, so it uses the page cache for its read-ahead. */

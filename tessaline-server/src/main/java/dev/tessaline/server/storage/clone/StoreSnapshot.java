@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * The source's side of a clone: its table files, and at most one snapshot in {@code directory}. Every method blocks. Any
  * thread may read, and one at a time creates and deletes the snapshot.
  */
-public record StoreSnapshot(RecordDatabase records, ChunkIo io, Path directory, Executor checkpointThread) {
+public record StoreSnapshot(
+        RecordDatabase records, ChunkIo io, Path directory, Path exportDirectory, Executor checkpointThread) {
     /** A source is one of two remaining copies, so its snapshot must not fill its disk. */
     private static final long MIN_FREE_BYTES = 256L << 20;
 
@@ -62,9 +63,9 @@ public record StoreSnapshot(RecordDatabase records, ChunkIo io, Path directory, 
         Directories.deleteRecursively(directory);
     }
 
-    /** Returns null if neither the snapshot nor the tables have {@code file}. */
+    /** Returns null if neither the tables, the snapshot nor an export has {@code file}. */
     public byte @Nullable [] readChunk(StoreFile file, long offset, int maxBytes) throws IOException {
-        for (Path parent : List.of(records.cold().getDirectory(), getLinkDirectory(), directory)) {
+        for (Path parent : List.of(records.cold().getDirectory(), getLinkDirectory(), directory, exportDirectory)) {
             Path path = parent.resolve(file.name());
             try {
                 if (file.equals(describeFile(path))) {
@@ -102,8 +103,8 @@ public record StoreSnapshot(RecordDatabase records, ChunkIo io, Path directory, 
         return directory.resolve("tables");
     }
 
-    private void checkFreeSpace() throws IOException {
-        long freeBytes = Files.getFileStore(directory).getUsableSpace();
+    void checkFreeSpace() throws IOException {
+        long freeBytes = Files.getFileStore(exportDirectory).getUsableSpace();
         long requiredBytes = MIN_FREE_BYTES + records.cold().estimateCompactionBytes();
         if (freeBytes < requiredBytes) {
             throw new IOException(
@@ -115,7 +116,7 @@ public record StoreSnapshot(RecordDatabase records, ChunkIo io, Path directory, 
         return file.toString().endsWith(".sst") || file.toString().endsWith(".blob");
     }
 
-    private static List<StoreFile> describeFiles(List<Path> paths) throws IOException {
+    static List<StoreFile> describeFiles(List<Path> paths) throws IOException {
         List<StoreFile> files = new ArrayList<>();
         for (Path path : paths) {
             StoreFile file = describeFile(path);

@@ -56,6 +56,11 @@ public final class ColdSnapshot implements AutoCloseable {
         options = new ReadOptions().setSnapshot(snapshot).setFillCache(false);
     }
 
+    /** Returns whether this is a snapshot of {@code instance}. It is void once the database has been reopened. */
+    boolean isOf(RocksDB instance) {
+        return rocks.equals(instance);
+    }
+
     /** Reads the record of the key in {@code record}. A value above {@code maxValueBytes} never enters the heap. */
     void read(RecordBuffer record, int maxValueBytes) throws RocksDBException {
         Key key = record.toKey();

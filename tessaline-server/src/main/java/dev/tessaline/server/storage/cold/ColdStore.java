@@ -19,13 +19,17 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -310,13 +314,71 @@ public final class ColdStore implements Closeable {
 
     /** Durably adds {@code files}, none of whose keys this store may hold. */
     public void ingestFiles(TableFiles files, long checkpoint) throws IOException {
-        versions.addVersions(files.getVersions());
+        ingestRows(
+                files.getVersions(),
+                RangeSet.ALL,
+                files.getPromiseRanges(),
+                () -> files.ingestInto(database),
+                checkpoint);
+    }
+
+    /** Returns false if {@code range} has a row, or is likely to have the tombstone of an erasure. For any thread. */
+    public boolean isImportable(TokenRange range) throws IOException {
+        RangeSet ranges = RangeSet.of(range);
+        return getUncompactedRanges().intersect(ranges).isEmpty()
+                && isEmpty(ranges)
+                && scan(ScanKind.LARGE_HEADERS, ranges, null, 0).complete();
+    }
+
+    /** Durably adds {@code files}, which are of {@code range}. Returns false if a row or a tombstone there has kept their records out. */
+    public boolean ingestExport(ExportFiles files, TokenRange range, long checkpoint) throws IOException {
+        // After a failure this reopens the database, so that the check sees what the ingestion will.
+        write(List.of(), checkpoint);
+        if (!isImportable(range)) {
+            return false;
+        }
+        var accepted = new AtomicBoolean();
+        ingestRows(
+                files.getVersions(),
+                RangeSet.of(range),
+                RangeSet.of(range),
+                () -> accepted.set(files.ingestInto(database)),
+                checkpoint);
+        return accepted.get();
+    }
+
+    /** Returns the present rows of a prefix of {@code range}, with links to files whose names start with {@code pathPrefix}. */
+    public ExportedRows openExport(TokenRange range, long targetBytes, Path pathPrefix) throws IOException {
+        return new ExportedRows(database, coldOptions, versions, range, targetBytes, pathPrefix);
+    }
+
+    /** Returns the approximate size of the files of {@code range}, whose records are assumed to be like all others. For any thread. */
+    public long estimateFileBytes(TokenRange range) throws IOException {
+        return database.read((rocks, _) -> {
+            try (var lowerBound = new Slice(RowCodec.encodeLowerBound(range, null));
+                    var upperBound = new Slice(RowCodec.encodeUpperBound(range))) {
+                double rowBytes = rocks.getApproximateSizes(
+                                List.of(new Range(lowerBound, upperBound)), SizeApproximationFlag.INCLUDE_FILES)[0];
+                return (long)
+                        (rowBytes * getFileBytes() / Math.max(1, rocks.getLongProperty("rocksdb.live-sst-files-size")));
+            }
+        });
+    }
+
+    private void ingestRows(
+            VersionSummary newVersions,
+            RangeSet ranges,
+            RangeSet promiseRanges,
+            DiskSpace.Action ingestion,
+            long checkpoint)
+            throws IOException {
+        versions.addVersions(newVersions);
         write(List.of(), checkpoint);
         flush();
-        tokenFilter.suspend(RangeSet.ALL);
-        promiseFilter.suspend(files.getPromiseRanges());
+        tokenFilter.suspend(ranges);
+        promiseFilter.suspend(promiseRanges);
         try {
-            files.ingestInto(database);
+            ingestion.run();
         } finally {
             tokenFilter.resume();
             promiseFilter.resume();

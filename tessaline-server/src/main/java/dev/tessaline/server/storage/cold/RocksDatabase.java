@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -52,7 +53,7 @@ public final class RocksDatabase implements Closeable {
     /** An operation on the open instance; {@code families} is in the order of the descriptors. */
     @FunctionalInterface
     public interface Operation<T extends @Nullable Object> {
-        T run(RocksDB database, List<ColumnFamilyHandle> families) throws RocksDBException;
+        T run(RocksDB database, List<ColumnFamilyHandle> families) throws RocksDBException, IOException;
     }
 
     /** An {@link Operation} with no result. */
@@ -82,7 +83,7 @@ public final class RocksDatabase implements Closeable {
             Pattern.compile("While pread offset (\\d+) len (\\d+): (/.+?\\.(?:sst|blob)): ");
     private static final Pattern OPEN_FAILURE_PATTERN =
             Pattern.compile("While open a file for random read: (/.+?\\.(?:sst|blob)): ");
-    private static final Pattern TABLE_NAME_PATTERN = Pattern.compile("\\d+\\.sst");
+    private static final Pattern TABLE_NAME_PATTERN = Pattern.compile("(\\d+)\\.sst");
     static final String MISSING_FILE_MESSAGE = "No such file or directory";
     private static final long STALL_CHECK_INTERVAL_MILLIS = 250;
 
@@ -190,7 +191,7 @@ public final class RocksDatabase implements Closeable {
         }
         try {
             return database == null ? null : operation.run(database, families);
-        } catch (RocksDBException e) {
+        } catch (RocksDBException | IOException e) {
             return null;
         } finally {
             lock.readLock().unlock();
@@ -234,27 +235,59 @@ public final class RocksDatabase implements Closeable {
         }
     }
 
-    /**
-     * Moves the table {@code file} into {@code family}. If the sync of the MANIFEST fails, RocksDB deletes its link to the file,
-     * although the MANIFEST may list it. A second link therefore stays until the next opening. No reopening may be due.
-     */
+    /** Moves the table {@code file} into {@code family}, above all rows. No reopening may be due. */
     void ingestFile(ColdFamily family, Path file) throws IOException {
-        Path spareLink = getSpareLink();
-        Files.deleteIfExists(spareLink);
-        try {
-            Files.createLink(spareLink, file);
-        } catch (FileSystemException e) {
-            LOGGER.debug("Cannot link {}, so it is copied", file, e);
-            Files.copy(file, spareLink);
-        }
         try (IngestExternalFileOptions ingestion = new IngestExternalFileOptions().setMoveFiles(true)) {
-            write((rocks, handles) ->
-                    rocks.ingestExternalFile(family.getHandle(handles), List.of(file.toString()), ingestion));
-        } catch (CorruptionException e) {
-            // Damage to the new file costs only its load.
-            throw String.valueOf(e.getMessage()).contains(file.toString()) ? new IOException(e.getMessage(), e) : e;
+            ingestFiles(
+                    List.of(file),
+                    (rocks, handles) ->
+                            rocks.ingestExternalFile(family.getHandle(handles), List.of(file.toString()), ingestion));
         }
-        Files.delete(spareLink);
+    }
+
+    /**
+     * Atomically moves table files, which any database may have written, into {@code family}. They keep their sequence numbers, so
+     * of two rows of a key the later file must have the higher one. No reopening may be due.
+     *
+     * @return false if RocksDB has refused them, because it has a row or a tombstone between the first and the last key of one
+     */
+    boolean tryIngestUnchanged(ColdFamily family, List<Path> files) throws IOException {
+        var accepted = new AtomicBoolean(true);
+        try (IngestExternalFileOptions ingestion =
+                new IngestExternalFileOptions().setMoveFiles(true).setSnapshotConsistency(false)) {
+            RocksFunctions.allowDatabaseFiles(ingestion);
+            ingestFiles(files, (rocks, handles) -> {
+                try {
+                    rocks.ingestExternalFile(
+                            family.getHandle(handles),
+                            files.stream().map(Path::toString).toList(),
+                            ingestion);
+                } catch (RocksDBException e) {
+                    if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.InvalidArgument) {
+                        throw e;
+                    }
+                    LOGGER.info(
+                            "The tables refuse {} files, so their records are streamed: {}",
+                            files.size(),
+                            e.getMessage());
+                    accepted.set(false);
+                }
+            });
+        }
+        return accepted.get();
+    }
+
+    private void ingestFiles(List<Path> files, Action ingestion) throws IOException {
+        getSpareLinks().createLinks(files);
+        try {
+            write(ingestion);
+        } catch (CorruptionException e) {
+            // Damage to a new file costs only its load.
+            throw files.stream().anyMatch(file -> String.valueOf(e.getMessage()).contains(file.toString()))
+                    ? new IOException(e.getMessage(), e)
+                    : e;
+        }
+        getSpareLinks().deleteLinks();
     }
 
     /**
@@ -369,7 +402,7 @@ public final class RocksDatabase implements Closeable {
         try {
             openInstance((rocksOptions, path) -> RocksDB.open(rocksOptions, path, descriptors, families));
             recordManifestSize();
-            Files.deleteIfExists(getSpareLink());
+            getSpareLinks().deleteLinks();
         } catch (IOException e) {
             if (writeFailed && database == null) {
                 openReadOnly();
@@ -393,10 +426,14 @@ public final class RocksDatabase implements Closeable {
         try {
             openAndCheckFiles(opener);
         } catch (CorruptionException e) {
-            if (!restoreIngestedFile(String.valueOf(e.getMessage()))) {
+            String message = String.valueOf(e.getMessage());
+            Matcher name = TABLE_NAME_PATTERN.matcher(message.replace(directory.toString(), ""));
+            if (!message.contains(MISSING_FILE_MESSAGE)
+                    || !name.find()
+                    || !getSpareLinks()
+                            .tryRestoreFiles(Long.parseLong(name.group(1)), () -> openAndCheckFiles(opener))) {
                 throw e;
             }
-            openAndCheckFiles(opener);
         }
     }
 
@@ -421,19 +458,8 @@ public final class RocksDatabase implements Closeable {
         }
     }
 
-    /** See {@link #ingestFile}. RocksDB verifies the unique id of a table, so the link cannot pass for another missing one. */
-    private boolean restoreIngestedFile(String message) throws IOException {
-        Matcher name = TABLE_NAME_PATTERN.matcher(message.replace(directory.toString(), ""));
-        if (!message.contains(MISSING_FILE_MESSAGE) || !name.find() || Files.notExists(getSpareLink())) {
-            return false;
-        }
-        DurableFiles.syncParentDirectory(
-                Files.move(getSpareLink(), handle.getPinnedPath().resolve(name.group())));
-        return true;
-    }
-
-    private Path getSpareLink() {
-        return handle.getPinnedPath().resolve("INGESTING");
+    private SpareLinks getSpareLinks() {
+        return new SpareLinks(handle.getPinnedPath());
     }
 
     private void checkLiveFilesAccessible() throws IOException {

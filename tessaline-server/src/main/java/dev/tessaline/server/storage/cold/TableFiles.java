@@ -27,7 +27,7 @@ public final class TableFiles implements Closeable {
      * A crash between two families then leaves no record without its value or its promise row, and no purge candidate
      * without its record.
      */
-    private static final List<ColdFamily> INGESTION_ORDER =
+    static final List<ColdFamily> INGESTION_ORDER =
             List.of(ColdFamily.CHECKPOINT, ColdFamily.LARGE_VALUES, ColdFamily.RECORDS, ColdFamily.PURGE_CANDIDATES);
 
     private final Path pathPrefix;
@@ -51,7 +51,21 @@ public final class TableFiles implements Closeable {
             long token = record.key().getToken();
             promiseRange = new TokenRange(promiseRange == null ? token : promiseRange.first(), token);
         }
-        RowCodec.encodeRows(record.value(), (family, row) -> getWriter(family).put(rowKey, row));
+        RowCodec.encodeRows(record.value(), (family, row) -> addRow(family, rowKey, row));
+    }
+
+    /** Adds an encoded row, which {@link #getVersions} does not cover. */
+    void addRow(ColdFamily family, byte[] rowKey, byte[] row) throws RocksDBException {
+        getWriter(family).put(rowKey, row);
+    }
+
+    /** Returns the bytes that have been written, which lag those of the rows by a block. */
+    long getSizeBytes() throws RocksDBException {
+        long sizeBytes = 0;
+        for (SstFileWriter writer : writers.values()) {
+            sizeBytes += writer.fileSize();
+        }
+        return sizeBytes;
     }
 
     /** Completes and syncs the files. */
@@ -61,11 +75,11 @@ public final class TableFiles implements Closeable {
         }
     }
 
-    private boolean hasFile(ColdFamily family) {
+    boolean hasFile(ColdFamily family) {
         return writers.containsKey(family);
     }
 
-    private Path getPath(ColdFamily family) {
+    Path getPath(ColdFamily family) {
         return Path.of(pathPrefix + "-" + family + ".sst");
     }
 

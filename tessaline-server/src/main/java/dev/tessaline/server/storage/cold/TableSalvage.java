@@ -146,7 +146,7 @@ public final class TableSalvage {
                 .filter(candidate -> Arrays.equals(candidate.getStoredName(), file.columnFamilyName()))
                 .findAny()
                 .orElseThrow();
-        var range = new TokenRange(decodeToken(file.smallestKey()), decodeToken(file.largestKey()));
+        var range = new TokenRange(RowCodec.decodeToken(file.smallestKey()), RowCodec.decodeToken(file.largestKey()));
         rewriteRange(
                 tables,
                 family,
@@ -232,9 +232,5 @@ public final class TableSalvage {
 
     private static List<String> listLiveFiles(RocksDatabase tables) throws IOException {
         return tables.read((rocks, _) -> rocks.getLiveFiles(false)).files;
-    }
-
-    private static long decodeToken(byte[] rowKey) {
-        return RowCodec.decodeKey(rowKey, Long.BYTES).getToken();
     }
 }

@@ -139,8 +139,11 @@ public final class RowCodec {
     }
 
     public static Key decodeKey(byte[] rowKey, int length) {
-        return new Key(
-                ByteBuffer.wrap(rowKey).getLong() ^ Long.MIN_VALUE, Arrays.copyOfRange(rowKey, Long.BYTES, length));
+        return new Key(decodeToken(rowKey), Arrays.copyOfRange(rowKey, Long.BYTES, length));
+    }
+
+    public static long decodeToken(byte[] rowKey) {
+        return ByteBuffer.wrap(rowKey).getLong() ^ Long.MIN_VALUE;
     }
 
     /** Returns the lowest row key that is in {@code range} and follows {@code afterKey}. */

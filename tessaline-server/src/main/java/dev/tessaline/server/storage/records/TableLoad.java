@@ -5,10 +5,13 @@ import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Page;
+import dev.tessaline.core.store.RangeExport;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.core.store.StoreFile;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.cold.ColdReader;
+import dev.tessaline.server.storage.cold.ExportFiles;
 import dev.tessaline.server.storage.cold.ScanKind;
 import dev.tessaline.server.storage.cold.TableFiles;
 import dev.tessaline.server.storage.hot.HotStore;
@@ -17,9 +20,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -47,6 +52,9 @@ public final class TableLoad implements Closeable {
 
     /** The logged tokens within {@link #fileRange} that the files lack, in order. Their rows may be of purged records. */
     private final LongStream.Builder skippedTokens = LongStream.builder();
+
+    /** The logged keys that the files lack, or that were compared with their rows. */
+    private final Set<Key> checkedKeys = new HashSet<>();
 
     /** The tokens from the first record in the files to the last. */
     private @Nullable TokenRange fileRange;
@@ -111,26 +119,67 @@ public final class TableLoad implements Closeable {
         }
     }
 
+    /**
+     * Makes the files of {@code export} durable and visible instead, unless {@code cancelled} holds or the cold store has a row in
+     * their range. The log may have any of their keys, and the next checkpoint may take those, so they are compared at once. For
+     * the checkpoint thread.
+     *
+     * @return the ingested records that the caller must log
+     */
+    public List<KeyedValue> ingestExport(RangeExport export, Function<StoreFile, Path> paths, BooleanSupplier cancelled)
+            throws IOException {
+        records.applyErasures();
+        if (cancelled.getAsBoolean()) {
+            return List.of();
+        }
+        try {
+            if (!records.cold()
+                    .ingestExport(
+                            new ExportFiles(export, paths),
+                            export.range(),
+                            records.hot().getLog().getHead())) {
+                return List.of();
+            }
+        } finally {
+            records.hot().getPurgeSchedule().addLoadedRange(export.range());
+        }
+        fileRange = export.range();
+        checkedKeys.addAll(export.omittedKeys());
+        return findShadowedRecords(export.range(), new long[0]);
+    }
+
+    /** Returns whether records have entered the files, or an export was ingested. */
+    public boolean hasRecords() {
+        return fileRange != null;
+    }
+
     /** Returns the ingested records that the caller must log. The writes that began before the ingestion must be visible. */
     public List<KeyedValue> findShadowedRecords() throws IOException {
+        if (fileRange == null) {
+            return List.of();
+        }
+        List<KeyedValue> shadowedRecords =
+                findShadowedRecords(fileRange, skippedTokens.build().toArray());
+        checkLogRetained();
+        return shadowedRecords;
+    }
+
+    private List<KeyedValue> findShadowedRecords(TokenRange range, long[] skipped) throws IOException {
         List<KeyedValue> shadowedRecords = new ArrayList<>();
-        if (fileRange != null) {
-            HotStore.TokenRun run = records.hot().collectTokens(fileRange, Integer.MAX_VALUE, false);
-            long[] skipped = skippedTokens.build().toArray();
-            while (run.tokens().hasNext()) {
-                long token = run.tokens().nextLong();
-                if (Arrays.binarySearch(skipped, token) >= 0) {
-                    continue;
-                }
-                for (HotStore.Row row : records.hot().readRows(token)) {
-                    RecordHeader logged = row.record().toHeader();
-                    VersionedValue value = logged == null ? null : readShadowedValue(logged);
-                    if (value != null) {
-                        shadowedRecords.add(new KeyedValue(row.record().toKey(), value));
-                    }
+        HotStore.TokenRun run = records.hot().collectTokens(range, Integer.MAX_VALUE, false);
+        while (run.tokens().hasNext()) {
+            long token = run.tokens().nextLong();
+            if (Arrays.binarySearch(skipped, token) >= 0) {
+                continue;
+            }
+            for (HotStore.Row row : records.hot().readRows(token)) {
+                RecordHeader logged = row.record().toHeader();
+                VersionedValue value =
+                        logged == null || !checkedKeys.add(logged.key()) ? null : readShadowedValue(logged);
+                if (value != null) {
+                    shadowedRecords.add(new KeyedValue(row.record().toKey(), value));
                 }
             }
-            checkLogRetained();
         }
         return shadowedRecords;
     }

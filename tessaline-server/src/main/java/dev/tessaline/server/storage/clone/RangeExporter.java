@@ -1,0 +1,137 @@
+package dev.tessaline.server.storage.clone;
+
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.RangeExport;
+import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.core.store.StoreFile;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.server.storage.cold.ExportedRows;
+import dev.tessaline.server.storage.directory.Directories;
+import dev.tessaline.server.storage.directory.DiskSpace;
+import dev.tessaline.server.storage.directory.IoFutures;
+import dev.tessaline.server.storage.directory.ResourceScope;
+import dev.tessaline.server.storage.hot.HotStore;
+import dev.tessaline.server.storage.records.RecordDatabase;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates the {@link RangeExport}s of a store, beside its {@code snapshot}. Every method blocks. Thread-safe.
+ *
+ * <p>Invariant: the rows and the logged keys are taken in one task of the checkpoint thread, so no key moves between them. A key that
+ * the log lacked then had the state of its rows. Each other key, purged ones included, is read afterwards or omitted.
+ */
+public record RangeExporter(StoreSnapshot snapshot) {
+    /** Bounds the heap that an export takes. */
+    private static final int MAX_LOGGED_KEY_COUNT = 1 << 17;
+
+    /** A key that was written this recently is probably in use, and its first read at the new owner should not wait for the disk. */
+    private static final long RECENT_MICROS = TimeUnit.MINUTES.toMicros(1);
+
+    private static final int MAX_OMITTED_KEY_BYTES = 512 << 10;
+
+    /** The omitted records may take this part of the log, which is taken to be as large at the receiver. */
+    private static final int LOG_BYTES_PER_OMITTED_BYTE = 64;
+
+    /** Returns null if {@code range} has less than about {@code minBytes} in the tables. */
+    public @Nullable RangeExport createExport(
+            long id, TokenRange range, long minBytes, long targetBytes, DiskSpace.Action cancellationCheck)
+            throws IOException {
+        RecordDatabase records = snapshot.records();
+        if (records.cold().estimateFileBytes(range) < minBytes) {
+            return null;
+        }
+        snapshot.checkFreeSpace();
+        try (var failureScope = new ResourceScope();
+                var resources = new ResourceScope()) {
+            failureScope.add(() -> deleteExport(id));
+            var loggedKeys = new LoggedKeys();
+            var rows = new AtomicReference<ExportedRows>();
+            IoFutures.runOn(snapshot.checkpointThread(), () -> {
+                records.applyErasures();
+                HotStore.TokenRun run = records.hot().collectTokens(range, MAX_LOGGED_KEY_COUNT, false);
+                rows.set(resources.add(records.cold()
+                        .openExport(
+                                run.range(),
+                                targetBytes,
+                                snapshot.exportDirectory().resolve(getNamePrefix(id)))));
+                loggedKeys.addKeys(run, rows.get().getRange());
+            });
+            ExportedRows.Result result =
+                    rows.get().writeFiles(loggedKeys, snapshot.io().directIo(), cancellationCheck);
+            List<StoreFile> files = StoreSnapshot.describeFiles(result.files());
+            if (files.size() < result.files().size()) {
+                throw new IOException("a file of export %s was deleted".formatted(getNamePrefix(id)));
+            }
+            failureScope.release();
+            return new RangeExport(result.range(), files, loggedKeys.omittedKeys);
+        }
+    }
+
+    public void deleteExport(long id) throws IOException {
+        try (DirectoryStream<Path> files =
+                Files.newDirectoryStream(snapshot.exportDirectory(), getNamePrefix(id) + "*")) {
+            for (Path file : files) {
+                Directories.deleteRecursively(file);
+            }
+        }
+    }
+
+    private static String getNamePrefix(long id) {
+        return StoreFile.EXPORT_PREFIX + HexFormat.of().toHexDigits(id);
+    }
+
+    private final class LoggedKeys implements ExportedRows.LoggedKeys {
+        private final Queue<Key> keys = new ArrayDeque<>();
+        private final List<Key> omittedKeys = new ArrayList<>();
+        private final long minRecentMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()) - RECENT_MICROS;
+
+        private long remainingKeyBytes = MAX_OMITTED_KEY_BYTES;
+        private long remainingValueBytes =
+                snapshot.records().hot().getLog().getUsableBytes() / LOG_BYTES_PER_OMITTED_BYTE;
+
+        void addKeys(HotStore.TokenRun run, TokenRange range) {
+            run.tokens().forEachRemaining((long token) -> {
+                if (range.contains(token)) {
+                    snapshot.records()
+                            .hot()
+                            .readRows(token)
+                            .forEach(row -> keys.add(row.record().toKey()));
+                }
+            });
+        }
+
+        @Override
+        public @Nullable Key peekKey() {
+            return keys.peek();
+        }
+
+        @Override
+        public @Nullable VersionedValue takeRecord() throws IOException {
+            Key key = keys.remove();
+            RecordBuffer header = RecordBuffer.of(key, null);
+            snapshot.records().read(header, 0);
+            if (header.isAbsent()
+                    || header.getVersion().timestampMicros() < minRecentMicros
+                    || remainingKeyBytes < 0
+                    || remainingValueBytes < header.getValueLength()) {
+                return snapshot.records().read(key);
+            }
+            remainingKeyBytes -= Long.BYTES + key.getBytes().length;
+            remainingValueBytes -= header.getValueLength();
+            omittedKeys.add(key);
+            return null;
+        }
+    }
+}
