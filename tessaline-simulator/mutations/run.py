@@ -26,11 +26,12 @@ def parse_arguments(mutations):
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="the mutations to run (default: all)")
     parser.add_argument("--count", type=int, default=20000, help="the most seeds per mutation (default: 20000)")
+    parser.add_argument("--dry-run", action="store_true", help="only check that each mutation still matches its source")
     arguments = parser.parse_args()
     for name in arguments.names:
         if name not in mutations:
             parser.error(f"name must be one of {', '.join(mutations)}; got {name}")
-    if "JAVA_HOME" not in os.environ:
+    if "JAVA_HOME" not in os.environ and not arguments.dry_run:
         parser.error("JAVA_HOME must be set to a JDK 25")
     return arguments
 
@@ -119,6 +120,8 @@ def main():
     mutations = tomllib.loads((SCRIPT_DIRECTORY / "mutations.toml").read_text())
     arguments = parse_arguments(mutations)
     sources = {name: mutate_source(name, mutations[name]) for name in arguments.names or mutations}
+    if arguments.dry_run:
+        return 0
     class_path = build_class_path()
     print("| Mutation | Broken rule | Caught by |\n|---|---|---|")
     survivor_count = 0

@@ -71,6 +71,31 @@ class HealingIT {
         }
     }
 
+    @Test
+    void replacedNodeIsRemovedAndExitsWhenItReturns(@TempDir Path directory) throws Exception {
+        ClusterSettings settings = ClusterSettings.createSmall(directory)
+                .withStartArguments("--heal-delay-ms=1000", "--heal-remove-delay-ms=1000");
+        try (LocalCluster cluster = LocalCluster.start(settings, 3)) {
+            NodeProcess node = cluster.getNode(0);
+            NodeProcess spare = cluster.addSpare(node.getRack());
+            spare.start();
+            cluster.waitUntilSettled(TIMEOUT);
+
+            node.kill();
+            Polling.waitUntil(
+                    node + " is removed",
+                    TIMEOUT,
+                    () -> NodeHttp.fetchStatus(spare.getAddress())
+                            .filter(status -> status.findNode(node.getName()).isEmpty())
+                            .isPresent());
+            waitUntilState(spare, spare, "NORMAL");
+            node.start();
+
+            node.awaitExit(TIMEOUT);
+            assertThat(node.getLogFile()).content().contains("was removed from the cluster");
+        }
+    }
+
     private static void waitUntilState(NodeProcess observer, NodeProcess node, String state)
             throws IOException, InterruptedException {
         Polling.waitUntil(
