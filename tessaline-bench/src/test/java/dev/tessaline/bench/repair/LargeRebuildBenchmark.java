@@ -43,8 +43,7 @@ final class LargeRebuildBenchmark extends RebuildCommand {
     void prepareNodes(LocalCluster nodes) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         dataset = new TableDataset(createTableWorkload());
-        // Without saved cursors, the nodes would compare all keys after their restart.
-        waitUntilRepaired(nodes);
+        waitForSavedCursors(nodes);
         for (NodeProcess node : nodes.getNodes()) {
             node.terminate();
         }
