@@ -47,22 +47,7 @@ Nothing else stands out. One item was avoidable: each read checked the age of th
 
 So it saves about 0.1 µs where the keys are in the processor's cache, as popular ones are. With cache misses the runs show no gain, and the last row shows an unexplained loss.
 
-## Uncached reads
-
-A group of 2-core nodes served 28,000 uniform reads or 20,000 overwrites of small values per second, on a disk that does three times that. **The limit is CPU time.** Each request reads the tables on two replicas, at 65 µs each:
-
-| Part, with 4 M keys and 160 MiB | Share |
-|---|---|
-| A first lookup on the data loop, in RocksDB's memory only, which failed | 16% |
-| Probing the filters of every level-0 file, in both lookups | 19% |
-| Decompressing a block of 8 KiB | 14% |
-| Reading it | 13% |
-
-The first lookup is now skipped, but for one try in 16, while it fails more often than it succeeds. In three alternating runs of `load:4000000 read:4000000:6`, a read fell from 56, 61 and 61 µs to 54, 49 and 43. The rate on four busy
-CPUs rose from 51,000-64,000 to 72,000-89,000 per second. We did not time a cluster.
-
-An overwrite pays those two reads for the key's version, and then 22 µs or more on each replica for the checkpoint and the compactions. That stays far below the disk. Not built: a compaction of level 0 when reads
-dominate, and answering the query of a `SET` with the tables' highest version, which changes the protocol.
+Requests that read the tables have [an entry of their own](uncached-requests.md).
 
 ## The first `SCAN` after a mass expiry
 
@@ -75,3 +60,18 @@ larger value waited for its own turn, with two queries and a sync. Up to 256 rea
 | Together | 0.51, 0.29, 0.32 | 1.2, 0.71, 0.68 |
 
 Values above 512 KiB still take turns. They are loaded although only their version matters, since a read has no form without the value.
+
+## Many `SCAN`s on saturated nodes
+
+With 60 concurrent `SCAN`s of the largest `COUNT`, pages timed out, and again when they were repeated. The work grew with the backlog. A coordinator takes a scan that is unanswered for 150 ms as lost, and
+sends it again. Each copy was read in full, in a queue without deadlines, by threads at nice 10.
+
+A replica now ignores the repetition of a pending scan, and drops one that has waited for the request timeout. A page shrinks with its wait, to 64 records after a quarter of that timeout.
+
+| Three cold nodes and nine busy loops on three CPUs; one run of 6 s | Pages | `NOQUORUM` | Keys | Median, s |
+|---|---|---|---|---|
+| Before | 128 | 76 | 256,000 | 2.0 |
+| Now | 356 | 0 | 384,000 | 1.0 |
+
+**Dividing one budget among the waiting scans failed.** On nodes with a CPU each, where the old code had no timeout, it listed 8-40% of the keys in the same time. Pages shrank at the first burst, and each still cost its round trips.
+The last row also has a prefetch of the headers, whose cache misses were 40% of a scan's time in storage. We did not time it alone.

@@ -40,7 +40,7 @@ public final class Replica implements LocalReplica {
         replies = new ReplyBuilder(context, environment.metrics());
         queries = new QueryServer(context, environment.clock(), store, replies);
         stores = new StoreServer(context, environment, store, replies, queries);
-        scans = new ScanServer(context, store, replies);
+        scans = new ScanServer(context, clock, store, replies);
         leaseGuard = new LeaseGuard(context.clusterClock(), clock, store::expireLease);
         registerHandlers(dispatcher, new RequestBatch(RequestKind.QUERY));
         registerHandlers(dispatcher, new RequestBatch(RequestKind.STORE));
@@ -48,7 +48,7 @@ public final class Replica implements LocalReplica {
             var scan = new ReplicaRequest(RequestKind.SCAN, new RecordBuffer());
             scan.decode(payload);
             leaseGuard.checkTime(sender, TimedQuery.readTimeMillis(payload));
-            serveScan(scan, new SingleReplySender(sender, context.clusterClock()));
+            scans.serveScan(sender.getStamp().processId(), scan, new SingleReplySender(sender, context.clusterClock()));
         });
     }
 
@@ -74,7 +74,7 @@ public final class Replica implements LocalReplica {
 
     @Override
     public void serveScan(ReplicaRequest scan, ReplyReceiver receiver) {
-        scans.serveScan(scan, receiver);
+        scans.serveScan(context.localProcess().getProcessId(), scan, receiver);
     }
 
     private void registerHandlers(MessageDispatcher dispatcher, RequestBatch batch) {

@@ -9,9 +9,11 @@ import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.cold.ColdCursor;
 import dev.tessaline.server.storage.cold.ScanKind;
 import dev.tessaline.server.storage.hot.HotStore;
+import dev.tessaline.server.storage.hot.Prefetcher;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.PrimitiveIterator;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -26,12 +28,16 @@ import org.rocksdb.RocksDBException;
  */
 final class MergingScan<T> {
     /** Each pass costs a seek in every level of the cold store, and each listed token a little of the index. */
-    private static final int TOKENS_PER_PASS = 1024;
+    private static final int MAX_TOKENS_PER_PASS = 1024;
+
+    private static final int PREFETCH_COUNT = 64;
 
     /** A row whose item, at {@code itemIndex}, is a placeholder. It has the right size, unless it is a header update. */
     private record UnloadedRow(int itemIndex, HotStore.Row row, boolean headerUpdate) {}
 
     private final RecordDatabase records;
+    private final Prefetcher prefetcher;
+    private final long[] prefetchedTokens = new long[PREFETCH_COUNT];
     private final ScanKind<T> kind;
     private final TokenRange range;
     private final List<T> items = new ArrayList<>();
@@ -44,6 +50,7 @@ final class MergingScan<T> {
 
     MergingScan(RecordDatabase records, ScanKind<T> kind, TokenRange range, @Nullable Key afterKey, int maxWeight) {
         this.records = records;
+        prefetcher = records.hot().createPrefetcher();
         this.kind = kind;
         this.range = range;
         lastKey = afterKey;
@@ -53,16 +60,17 @@ final class MergingScan<T> {
     Page<T> readPage(Executor readThreads) throws IOException {
         boolean complete = lastKey != null && lastKey.getToken() > range.last();
         long first = range.first();
+        int tokenCount = Math.clamp(remainingWeight, PREFETCH_COUNT, MAX_TOKENS_PER_PASS);
         while (!complete && remainingWeight > 0) {
             first = lastKey == null ? first : Math.max(first, lastKey.getToken());
-
             HotStore.TokenRun run = records.hot()
-                    .collectTokens(new TokenRange(first, range.last()), TOKENS_PER_PASS, kind.isPurgeCandidatesOnly());
+                    .collectTokens(new TokenRange(first, range.last()), tokenCount, kind.isPurgeCandidatesOnly());
             if (runPass(run)) {
                 complete = run.range().last() == range.last();
                 first = run.range().last() + 1;
             }
             loadValues(readThreads);
+            tokenCount = Math.min(2 * tokenCount, MAX_TOKENS_PER_PASS);
         }
         return new Page<>(items, complete);
     }
@@ -77,15 +85,27 @@ final class MergingScan<T> {
             try (var cursor = new ColdCursor<>(snapshot, kind, coldRanges, lastKey)) {
                 coldKey = cursor.readNextKey();
                 while (run.tokens().hasNext()) {
-                    List<HotStore.Row> rows =
-                            records.hot().readRows(run.tokens().nextLong());
-                    if (rows.isEmpty() || isSnapshotOutdated() || !addHotRows(rows, cursor)) {
-                        return false;
+                    int count = prefetchNextTokens(run.tokens());
+                    for (int index = 0; index < count; index++) {
+                        List<HotStore.Row> rows = records.hot().readRows(prefetchedTokens[index]);
+                        if (rows.isEmpty() || isSnapshotOutdated() || !addHotRows(rows, cursor)) {
+                            return false;
+                        }
                     }
                 }
                 return addColdRows(cursor, null);
             }
         });
+    }
+
+    /** Moves the next of {@code tokens} to {@link #prefetchedTokens}, and returns their number. */
+    private int prefetchNextTokens(PrimitiveIterator.OfLong tokens) {
+        int count = 0;
+        while (count < PREFETCH_COUNT && tokens.hasNext()) {
+            prefetchedTokens[count++] = tokens.nextLong();
+        }
+        prefetcher.prefetchHeaders(prefetchedTokens, count);
+        return count;
     }
 
     /** Adds {@code rows} and the cold rows before them. Returns false if the pass must end first. */
