@@ -15,17 +15,22 @@ import java.util.function.LongPredicate;
  * size that fits in memory, and a lap with much unused space ends early. See journal/log-larger-than-memory.md.
  *
  * <p>Below that size, it drops the oldest entries only if practically none is live. The laps are then <b>short</b>, and rewrite
- * few distinct blocks, which a disk with a write cache absorbs without a stall. See journal/disk-stalls.md. Used by the
+ * few distinct blocks, which a disk with a write cache absorbs without a stall. If more keys become hot, the tail skips the rest of a short lap, so
+ * that the log can still grow. See journal/disk-stalls.md. Used by the
  * appending thread.
  */
 final class LogSizer {
     /** A checkpoint is due when less than this fraction of the log, at most of the one that fits in memory, or of the memory for headers, is free. */
     private static final int RESERVE_DIVISOR = 16;
 
-    /** A lap cannot grow while the head is in the previous one, so it keeps this fraction free for a longer round. */
+    /** A long lap cannot grow while the head is in the previous one, so it keeps this fraction free for a longer round. */
     private static final double MIN_FREE_FRACTION = 1.0 / 6;
 
     private static final double MAX_FREE_FRACTION = 1.0 / 3;
+
+    /** A skip is due shortly before the checkpoint that would copy live entries. */
+    private static final double SKIP_RESERVE_MULTIPLE = 1.125;
+
     private static final int GROWTH_DIVISOR = 16;
     private static final int SPARSE_STEP_DIVISOR = 6;
 
@@ -101,7 +106,7 @@ final class LogSizer {
     }
 
     private boolean hasShortLaps() {
-        return settings.getMinLogBytes() < settings.getLogBytes() && directory.hasResizableLog();
+        return settings.getMinLogBytes() < settings.getLogBytes() && directory.hasSkippingLog();
     }
 
     private long getReserveBytes() {
@@ -155,11 +160,15 @@ final class LogSizer {
                     && sampleLiveFraction(PRECISE_SAMPLE_RUN_LENGTH, hot::isLive) <= MAX_STRAY_FRACTION;
             log.trimFile(TRIM_STEP_BYTES, settings.getLogBytes());
         }
+        if (log.canSkip() && isSkipDue(usableBytes - usedBytes - frame.getPayloadBytes())) {
+            log.requestSkip();
+            return;
+        }
         if (!log.isResizable() || !directory.hasResizableLog()) {
             return;
         }
         long lapBytes = log.getOffset(log.getTail());
-        if (lapBytes >= settings.getMinLogBytes() && usedBytes < (1 - MAX_FREE_FRACTION) * lapBytes) {
+        if (canEndLap(lapBytes) && usedBytes < (1 - MAX_FREE_FRACTION) * lapBytes) {
             log.setUsableBytes(lapBytes);
         } else if (usableBytes < settings.getLogBytes() && hasShortLaps()) {
             log.setUsableBytes(settings.getLogBytes());
@@ -178,6 +187,24 @@ final class LogSizer {
                                 settings.getLogBytes() + settings.getLogBytes() / SLACK_DIVISOR)));
             }
         }
+    }
+
+    private boolean isSkipDue(long freeBytes) {
+        return !headOverwritten
+                && freeBytes < SKIP_RESERVE_MULTIPLE * getReserveBytes()
+                && isShortLap(log.getUsableBytes())
+                && directory.getSpace().isAmple();
+    }
+
+    private boolean canEndLap(long lapBytes) {
+        return lapBytes >= settings.getLogBytes() || (lapBytes >= settings.getMinLogBytes() && isShortLap(lapBytes));
+    }
+
+    /** A lap may be shorter than the log that fits in memory only if the next one could skip it. */
+    private boolean isShortLap(long usableBytes) {
+        return hasShortLaps()
+                && usableBytes < settings.getLogBytes()
+                && RingLog.computeUsableBytesAfterSkip(usableBytes) <= settings.getMaxLogBytes();
     }
 
     private double getHeaderReserveUsage() {

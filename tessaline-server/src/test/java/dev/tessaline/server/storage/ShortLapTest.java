@@ -23,6 +23,8 @@ import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Overwrites keys whose values take much less than the memory. */
 class ShortLapTest {
@@ -107,6 +109,25 @@ class ShortLapTest {
         }
 
         assertThat(getLogFileBytes()).isGreaterThan(SETTINGS.getLogBytes() * 3 / 4);
+    }
+
+    /** The new keys start at each quarter of a lap, and together with the former ones fill most of the log that fits in memory. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    @Tag("slow")
+    void newHotKeysSendNoRecordToTheTables(int quarterCount) throws IOException {
+        try (TestStore store = openStore()) {
+            writeValues(store, 2 * KEY_COUNT + quarterCount * KEY_COUNT * 3 / 8, number -> number % KEY_COUNT);
+            assertThat(getLogFileBytes()).isLessThan(SETTINGS.getLogBytes() / 2);
+
+            writeValues(store, 2 * KEY_COUNT, number -> KEY_COUNT + number);
+        }
+        assertThat(areTablesEmpty()).isTrue();
+        try (TestStore store = openStore()) {
+            assertThat(store.scanAll()).isEqualTo(List.copyOf(expected.values()));
+            writeValues(store, 3 * LOG_WRITE_COUNT, number -> number % KEY_COUNT);
+            assertThat(store.scanAll()).isEqualTo(List.copyOf(expected.values()));
+        }
     }
 
     private TestStore openStore() throws IOException {

@@ -212,9 +212,9 @@ final class TestStore implements Closeable {
         mutate(completion -> metadata.write(batch, completion));
     }
 
-    /** Allows the log to grow. */
+    /** Allows the log to grow, and to have short laps. */
     void activateLatestFormat() {
-        activateLevel(FeatureLevel.LEVEL_3);
+        activateLevel(FeatureLevel.LEVEL_5);
     }
 
     void activateLevel(FeatureLevel level) {

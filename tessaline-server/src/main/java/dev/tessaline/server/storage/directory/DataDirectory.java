@@ -131,6 +131,11 @@ public final class DataDirectory implements Closeable {
         return formatIndex >= FeatureLevel.LEVEL_3.getNumber();
     }
 
+    /** Returns whether the format allows the tail of the log to skip the previous lap. */
+    public boolean hasSkippingLog() {
+        return formatIndex >= FeatureLevel.LEVEL_5.getNumber();
+    }
+
     /** Creates the subdirectories {@code paths} if necessary, and includes them in {@link #checkNotReplaced}. Call it before opening them. */
     public void prepareSubdirectories(Path... paths) throws IOException {
         checkNotReplaced();

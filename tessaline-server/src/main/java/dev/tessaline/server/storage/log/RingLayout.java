@@ -32,6 +32,11 @@ record RingLayout(long origin, long previousOrigin, long salt, long capacityByte
         return position >= origin ? position - origin : Math.max(0, position - previousOrigin);
     }
 
+    /** Returns the size of the lap before. It is arbitrary unless the head is in that lap. */
+    long getPreviousCapacityBytes() {
+        return origin - previousOrigin;
+    }
+
     RingLayout withCapacity(long newCapacityBytes) {
         return new RingLayout(origin, previousOrigin, salt, newCapacityBytes);
     }

@@ -25,8 +25,12 @@ import org.jspecify.annotations.Nullable;
  * the head to the tail are valid. Their headers supply the {@link RingLayout} at the next opening, and the caller supplies
  * the head.
  *
- * <p>Each frame states the capacity, which decides whether it ends its lap. The capacity changes only while the head is in
- * the present lap, and not before that lap's first frame. So the frame at offset 0 states the size of the previous lap.
+ * <p>Each frame states the capacity, which decides whether it ends its lap. The capacity changes only while no frame lies ahead of
+ * the tail in the file, and not before the lap's first frame. So the frame at offset 0 states the size of the previous lap.
+ *
+ * <p>To grow while frames of the previous lap lie ahead, the tail <b>skips</b> them: the lap continues after their end, with about
+ * twice the capacity. The skipped positions hold no frame, but count as used until the head has passed them. So the head is
+ * still at most one lap behind.
  *
  * <p>Only one frame is written at a time. An invalid frame is therefore a torn write if it is the last, and corruption
  * if a later one exists.
@@ -39,6 +43,9 @@ public final class RingLog implements Closeable {
     /** The end of the ring, in which frames may end but not start. */
     private static final long OVERHANG_BYTES = MAX_PAYLOAD_BYTES + 2L * BLOCK_BYTES;
 
+    /** A skip leaves at least this fraction of the former capacity free. */
+    private static final int SKIP_RESERVE_DIVISOR = 8;
+
     private final Arena arena = Arena.ofShared();
     private final LogFile file;
 
@@ -49,6 +56,7 @@ public final class RingLog implements Closeable {
     private volatile RingLayout layout;
     private volatile long head;
     private long tail;
+    private boolean skipRequested;
     private LongConsumer syncListener = _ -> {};
 
     /** Opens the file; the caller must then call {@link #replayFrames}. {@code usableBytes} applies only if it is empty. */
@@ -160,7 +168,22 @@ public final class RingLog implements Closeable {
 
     /** Returns whether {@link #setUsableBytes} may be called. For the appending thread. */
     public boolean isResizable() {
-        return head >= layout.origin() && tail > layout.origin();
+        return tail > layout.origin() && !hasFramesAhead();
+    }
+
+    /** Returns whether {@link #requestSkip} may be called. For the appending thread. */
+    public boolean canSkip() {
+        return tail > layout.origin() && hasFramesAhead();
+    }
+
+    /** Makes the tail skip the previous lap after the next frame, unless the write of that fails. For the appending thread. */
+    public void requestSkip() {
+        skipRequested = true;
+    }
+
+    /** Returns the usable size of a lap of {@code usableBytes} after a skip. */
+    public static long computeUsableBytesAfterSkip(long usableBytes) {
+        return computeCapacityAfterSkip(computeCapacity(usableBytes)) - OVERHANG_BYTES;
     }
 
     /** Moves the end of the present lap, but not before the tail. The next frame makes that durable. */
@@ -182,7 +205,9 @@ public final class RingLog implements Closeable {
         long start = payloadOffset - FrameHeader.BYTES;
         long end = payloadOffset + payloadBytes;
         int checksum = FrameHeader.computeChecksum(frameBuffer, payloadOffset, payloadBytes);
-        var frame = new FrameHeader(tail, layout.salt(), layout.capacityBytes(), payloadBytes, checksum);
+        var frame = new FrameHeader(
+                tail, layout.salt(), layout.capacityBytes(), skipRequested && canSkip(), payloadBytes, checksum);
+        skipRequested = false;
         MemorySegment.copy(tailBlock, 0, frameBuffer, 0, start);
         frame.write(frameBuffer, start);
         file.write(frameBuffer, end, getOffset(tail) - start, layout.capacityBytes());
@@ -226,8 +251,18 @@ public final class RingLog implements Closeable {
     }
 
     long getNextPosition(FrameHeader frame) {
-        return skipOverhang(
-                frame.position() - getOffset(frame.position()), frame.capacityBytes(), frame.getPayloadEnd());
+        long origin = frame.position() - getOffset(frame.position());
+        return frame.skipping()
+                ? origin + frame.capacityBytes()
+                : skipOverhang(origin, frame.capacityBytes(), frame.getPayloadEnd());
+    }
+
+    private boolean hasFramesAhead() {
+        return head < layout.origin() && getOffset(tail) < layout.getPreviousCapacityBytes();
+    }
+
+    private static long computeCapacityAfterSkip(long capacityBytes) {
+        return LogFile.alignUp(2 * capacityBytes + capacityBytes / SKIP_RESERVE_DIVISOR, BLOCK_BYTES);
     }
 
     private static long computeCapacity(long usableBytes) {
@@ -243,7 +278,9 @@ public final class RingLog implements Closeable {
 
     private void advanceTail(FrameHeader frame) {
         tail = getNextPosition(frame);
-        if (tail == layout.origin() + layout.capacityBytes()) {
+        if (frame.skipping()) {
+            layout = layout.withCapacity(computeCapacityAfterSkip(frame.capacityBytes()));
+        } else if (tail == layout.origin() + layout.capacityBytes()) {
             layout = layout.startLap(tail);
         }
     }
@@ -270,6 +307,7 @@ public final class RingLog implements Closeable {
             throw createLaterFrameError();
         } else if (head < layout.origin()) {
             scanner.searchHeaders(getOffset(tail), getOffset(head), isLater, reportCorruption);
+            scanner.searchHeaders(layout.getPreviousCapacityBytes(), Long.MAX_VALUE, isLater, reportCorruption);
         } else {
             scanner.searchHeaders(getOffset(tail), Long.MAX_VALUE, isLater, reportCorruption);
             scanner.searchHeaders(0, getOffset(head), isLater, reportCorruption);

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Reopens a log whose laps grow and shrink, after torn writes and after damage. {@code -Dtessaline.storage.seeds=N} runs more seeds. */
+/** Reopens a log whose laps grow, shrink and skip, after torn writes and after damage. {@code -Dtessaline.storage.seeds=N} runs more seeds. */
 @Tag("slow")
 class RingLogTest {
     private static final int STEP_COUNT = 300;
@@ -62,9 +62,12 @@ class RingLogTest {
             if (log.isResizable() && random.nextInt(3) == 0) {
                 log.setUsableBytes(random.nextInt(USABLE_BYTES, 4 * USABLE_BYTES));
             }
+            if (log.canSkip() && log.getUsableBytes() <= 5 * USABLE_BYTES && random.nextInt(8) == 0) {
+                log.requestSkip();
+            }
             switch (random.nextInt(10)) {
                 case 0, 1 -> tearNextWrite();
-                case 2 -> checkDamageToOldestFrame();
+                case 2 -> checkDamageToEarlierFrame();
                 case 3 -> IntStream.range(0, random.nextInt(frames.size() + 1)).forEach(_ -> dropOldestFrame());
                 default -> frames.add(appendFrame());
             }
@@ -109,11 +112,14 @@ class RingLogTest {
         }
     }
 
-    private void checkDamageToOldestFrame() throws IOException {
+    private void checkDamageToEarlierFrame() throws IOException {
         if (frames.size() > 1) {
             byte[] intact = Files.readAllBytes(getFile());
             byte[] damaged = intact.clone();
-            damaged[(int) log.getOffset(head) + random.nextInt(2 * FrameHeader.BYTES)]++;
+            long position = random.nextBoolean()
+                    ? head
+                    : List.copyOf(frames).get(frames.size() - 2).position();
+            damaged[(int) log.getOffset(position) + random.nextInt(2 * FrameHeader.BYTES)]++;
             Files.write(getFile(), damaged, StandardOpenOption.WRITE);
             assertThatThrownBy(this::openAndCheckLog).isInstanceOf(CorruptionException.class);
             Files.write(getFile(), intact, StandardOpenOption.WRITE);
