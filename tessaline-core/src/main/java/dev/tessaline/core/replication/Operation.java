@@ -1,6 +1,7 @@
 package dev.tessaline.core.replication;
 
 import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.round.RoundTable;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.RecordBuffer;
@@ -37,6 +38,9 @@ abstract class Operation {
 
     /** The time that the last query found on the replicas, of which one is in another rack. */
     long peerTimeMillis = ClusterClock.NO_PEER_TIME;
+
+    /** The last query may have omitted records with a timestamp below this. */
+    long omissionBoundMicros = ReplicaRequest.NO_OMISSION;
 
     private @Nullable QueryRound queryRound;
     private @Nullable StoreRound storeRound;
@@ -117,10 +121,16 @@ abstract class Operation {
     }
 
     final void startQuery() {
+        startQuery(ReplicaRequest.NO_OMISSION);
+    }
+
+    /** See {@link ReplicaRequest#setOmissionBoundMicros}. */
+    final void startQuery(long boundMicros) {
+        omissionBoundMicros = boundMicros;
         if (queryRound == null) {
             queryRound = new QueryRound(this);
         }
-        queryRound.start(getValueBuffer());
+        queryRound.start(getValueBuffer(), boundMicros);
     }
 
     /** A write that may have been applied uses all its time to find out, since it can no longer fail cleanly. */

@@ -40,7 +40,7 @@ final class QueryRound extends Round {
     }
 
     /** {@code valueBuffer} is overwritten with a value that is found. If it is null, the result has only the header. */
-    void start(@Nullable RecordBuffer valueBuffer) {
+    void start(@Nullable RecordBuffer valueBuffer, long omissionBoundMicros) {
         KeyQueue.Batch batch = operation.batch;
         knownValue = valueBuffer;
         deferredOwner = null;
@@ -48,6 +48,7 @@ final class QueryRound extends Round {
         fenceMicros = ReservationFence.NONE;
         request.prepareQuery(
                 batch.getKey(), valueBuffer == null ? 0 : batch.getFirst().getMaxReadBytes());
+        request.setOmissionBoundMicros(omissionBoundMicros);
         begin(operation.getQueryDeadlineNanos());
         Route route = router.guessRoute(request.getToken());
         Peer spare = router.chooseSpareOwner(route, request.getToken(), valueBuffer != null);

@@ -1,10 +1,12 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.RecordExtension;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.time.TimeBounds;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A batch with writes then stores only its last write, blind, under a higher version. The earlier writes are
  * linearized immediately before that one, so only the reads of this batch can observe them. Below feature level 5, a
  * DEL is such a write too.
+ *
+ * <p>If the batch starts with a SET, its query only serves to choose that version. Replicas may then omit a record that is older
+ * than a recent cluster time, instead of reading it from the disk. See journal/uncached-requests.md.
  */
 final class RegisterOperation extends Operation {
     /** The query of a batch with writes, while its leading reads write back. */
@@ -29,6 +34,11 @@ final class RegisterOperation extends Operation {
 
     RegisterOperation(Context context, KeyQueue.Batch batch) {
         super(context, batch);
+    }
+
+    @Override
+    void start() {
+        startQuery(chooseOmissionBoundMicros());
     }
 
     @Override
@@ -97,6 +107,16 @@ final class RegisterOperation extends Operation {
         return firstStoredWrite != null;
     }
 
+    private long chooseOmissionBoundMicros() {
+        TimeBounds recentTime = timeAdmission.getLastTime();
+        return batch.getFirst().getKind() == KeyRequest.Kind.SET
+                        && recentTime.isKnown()
+                        && canPropose()
+                        && !hasConditionalWrite()
+                ? recentTime.earliestMicros() - Versions.WRITE_STEP_MICROS
+                : ReplicaRequest.NO_OMISSION;
+    }
+
     private void completeReads(RecordBuffer latest) {
         for (KeyRequest request = batch.getFirst(); request != null; request = request.next) {
             request.setReadResult(latest.hasValue() ? latest : null, now);
@@ -106,7 +126,11 @@ final class RegisterOperation extends Operation {
 
     private void startWrite(QueryResult query) {
         long minMicros = Versions.getMinWriteMicros(query, now);
-        if (!canPropose() && minMicros <= query.getFenceMicros()) {
+        if (omissionBoundMicros != ReplicaRequest.NO_OMISSION
+                && (minMicros < omissionBoundMicros + Versions.WRITE_STEP_MICROS || !canStoreBlind(query))) {
+            // Cluster time has stepped back, or a proposal follows, which must not take an omitted record for absent.
+            repeatQuery();
+        } else if (!canPropose() && minMicros <= query.getFenceMicros()) {
             QueryResult copy = query.createCopy();
             context.reservations()
                     .readReservedMicros(

@@ -53,6 +53,11 @@ final class TimeAdmission {
         return lastTime;
     }
 
+    /** Returns the result of the last {@link #getTimeAfter}, however long ago that was. */
+    TimeBounds getLastTime() {
+        return lastTime;
+    }
+
     Duration getMaxEventTimeLead() {
         return Duration.ofMillis(maxLeadMillis);
     }

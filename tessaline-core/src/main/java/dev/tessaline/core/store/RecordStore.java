@@ -46,6 +46,12 @@ public interface RecordStore {
     }
 
     /**
+     * Returns true only if every record of {@code token} has a timestamp below {@code boundMicros}, and neither a promise nor a report
+     * history. It may return false for records that are cheap to read. It has the precondition of {@link #tryReadPrefetched}.
+     */
+    boolean hasOnlyOlderRecords(long token, long boundMicros);
+
+    /**
      * Like {@link #tryRead}, but may use the disk. Storage owns {@code record} until {@code completion} runs, in a later task.
      * The read fails if it has not started by {@code deadlineNanos}.
      */

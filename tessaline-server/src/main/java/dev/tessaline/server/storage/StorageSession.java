@@ -100,6 +100,13 @@ final class StorageSession implements RecordStore, MetadataStore {
     }
 
     @Override
+    public boolean hasOnlyOlderRecords(long token, long boundMicros) {
+        return records.hasOnlyOlderRecords(token, boundMicros)
+                && usableAtPrefetch
+                && backend.health().isStillReadable();
+    }
+
+    @Override
     public void read(RecordBuffer record, int maxValueBytes, long deadlineNanos, Completion completion) {
         record.setAbsent();
         backend.pointReader().submit(new PointReader.Request(record, maxValueBytes, deadlineNanos, loop, completion));

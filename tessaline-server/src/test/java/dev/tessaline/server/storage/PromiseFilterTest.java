@@ -8,6 +8,7 @@ import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.RecordExtension;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.server.storage.cold.RocksDatabase;
 import dev.tessaline.server.storage.cold.TableFiles;
 import dev.tessaline.server.storage.cold.TokenFilterBuilder;
@@ -101,6 +102,23 @@ class PromiseFilterTest {
     }
 
     @Test
+    void aQueryOmitsOnlyOlderRecordsWithoutAPromiseOrAReportHistory() throws IOException {
+        writeRows(blindKeys, BLIND_VALUE);
+        writeRows(promisedKeys, PROMISED_VALUE);
+        buildFilter();
+
+        assertThat(countOmissions(blindKeys, 2)).isGreaterThan(KEY_COUNT * 19 / 20);
+        assertThat(countOmissions(blindKeys, 1)).isZero();
+        assertThat(countOmissions(promisedKeys, 2)).isZero();
+
+        var report = new VersionedValue(
+                new Version(0, WriteKind.REPORT.createWriteId(0)), new byte[1], VersionedValue.NO_EXPIRY);
+        List<Key> reportedKeys = createKeys("reported");
+        writeRows(reportedKeys, report);
+        assertThat(countOmissions(reportedKeys, 2)).isZero();
+    }
+
+    @Test
     void forgetsThePromisesOfPurgedKeys() throws IOException {
         writeRows(blindKeys, PROMISED_VALUE);
         writeRows(promisedKeys, PROMISED_VALUE);
@@ -129,6 +147,12 @@ class PromiseFilterTest {
                                 .toList(),
                         0);
         records.cold().flush();
+    }
+
+    private long countOmissions(List<Key> keys, long boundMicros) {
+        return keys.stream()
+                .filter(key -> records.hasOnlyOlderRecords(key.getToken(), boundMicros))
+                .count();
     }
 
     /** Lookups that find no promise make a build due. */

@@ -175,6 +175,20 @@ public final class DiskSession implements RecordStore, MetadataStore {
     }
 
     @Override
+    public boolean hasOnlyOlderRecords(long token, long boundMicros) {
+        return disk.hasLease()
+                && !disk.isHoldingNextRead()
+                && random.nextBoolean()
+                && disk.getImage().getRecords().tailMap(new Key(token, new byte[0]), true).entrySet().stream()
+                        .takeWhile(entry -> entry.getKey().getToken() == token)
+                        .map(Map.Entry::getValue)
+                        .allMatch(record ->
+                                record.version().withoutPendingErasure().timestampMicros() < boundMicros
+                                        && !record.version().hasReportHistory()
+                                        && record.extension().promise().isNone());
+    }
+
+    @Override
     public void read(RecordBuffer record, int maxValueBytes, long deadlineNanos, Completion completion) {
         disk.startRead(() -> this.<@Nullable StorageException>readLater(
                 () -> {

@@ -16,14 +16,15 @@ import org.jspecify.annotations.Nullable;
  * RequestBatch}. Confined to one data loop.
  *
  * <pre>
- * query    roundId:8 key maxValueBytes:varint knownVersion?
+ * query    roundId:8 key maxValueBytes:varint {@link Qualifier}:1 (knownVersion | omissionBoundMicros:8)?
  * store    roundId:8 key record sourceReplicatedRound:varint {@link StoreKind}:1 deadlineMillis:varint
- * prepare  a store of a placeholder, and then maxValueBytes:varint knownVersion?
+ * prepare  a store of a placeholder, and then maxValueBytes:varint {@link Qualifier}:1 knownVersion?
  * scan     roundId:8 firstToken:8 recordCount:varint
  * </pre>
  */
 public final class ReplicaRequest implements Message {
     public static final long NO_DEADLINE = 0;
+    public static final long NO_OMISSION = Long.MIN_VALUE;
 
     /** Marks a confirmation, which is otherwise a new report. */
     private static final long CONFIRMATION_DEADLINE = Long.MAX_VALUE;
@@ -45,7 +46,16 @@ public final class ReplicaRequest implements Message {
         PREPARE
     }
 
+    /** What follows the limit of a query. The ordinal is its encoding. */
+    private enum Qualifier {
+        NONE,
+        KNOWN_VERSION,
+        /** Since feature level 5. */
+        OMISSION_BOUND
+    }
+
     private static final StoreKind[] STORE_KINDS = StoreKind.values();
+    private static final Qualifier[] QUALIFIERS = Qualifier.values();
 
     private final RequestKind kind;
     private RecordBuffer record;
@@ -54,6 +64,7 @@ public final class ReplicaRequest implements Message {
     private boolean versionKnown;
     private long knownTimestampMicros;
     private long knownWriteId;
+    private long omissionBoundMicros = NO_OMISSION;
     private long sourceReplicatedRound;
     private StoreKind storeKind = StoreKind.RECORD;
     private long deadlineMillis;
@@ -75,6 +86,16 @@ public final class ReplicaRequest implements Message {
         record = key;
         maxValueBytes = newMaxValueBytes;
         versionKnown = false;
+        omissionBoundMicros = NO_OMISSION;
+    }
+
+    /** Lets replicas report a record as absent if {@link RecordStore#hasOnlyOlderRecords} holds. The query must need no value. */
+    public void setOmissionBoundMicros(long boundMicros) {
+        omissionBoundMicros = boundMicros;
+    }
+
+    public long getOmissionBoundMicros() {
+        return omissionBoundMicros;
     }
 
     /** Tells replicas that the coordinator already has the value of {@code known}. */
@@ -247,6 +268,7 @@ public final class ReplicaRequest implements Message {
         versionKnown = source.versionKnown;
         knownTimestampMicros = source.knownTimestampMicros;
         knownWriteId = source.knownWriteId;
+        omissionBoundMicros = source.omissionBoundMicros;
         recordCount = source.recordCount;
     }
 
@@ -305,16 +327,23 @@ public final class ReplicaRequest implements Message {
 
     private void encodeQueryLimits(WireWriter writer) {
         writer.writeVarInt(maxValueBytes);
-        writer.writeBoolean(versionKnown);
         if (versionKnown) {
+            writer.writeEnum(Qualifier.KNOWN_VERSION);
             writer.writeLong(knownTimestampMicros);
             writer.writeLong(knownWriteId);
+        } else if (omissionBoundMicros != NO_OMISSION) {
+            writer.writeEnum(Qualifier.OMISSION_BOUND);
+            writer.writeLong(omissionBoundMicros);
+        } else {
+            writer.writeEnum(Qualifier.NONE);
         }
     }
 
     private void decodeQueryLimits(WireReader reader) {
         maxValueBytes = reader.readVarInt();
-        versionKnown = reader.readBoolean();
+        Qualifier qualifier = reader.readEnum(QUALIFIERS);
+        versionKnown = qualifier == Qualifier.KNOWN_VERSION;
+        omissionBoundMicros = qualifier == Qualifier.OMISSION_BOUND ? reader.readLong() : NO_OMISSION;
         if (versionKnown) {
             knownTimestampMicros = reader.readLong();
             knownWriteId = reader.readLong();

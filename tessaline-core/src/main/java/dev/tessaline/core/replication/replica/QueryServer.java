@@ -105,6 +105,11 @@ final class QueryServer {
         long replicatedRound = purgeFence.getReplicatedRound(query.getToken());
         RecordBuffer found = replies.getReply().getRecord();
         found.copyKey(query.getRecord());
+        if (query.getOmissionBoundMicros() != ReplicaRequest.NO_OMISSION
+                && store.hasOnlyOlderRecords(query.getToken(), query.getOmissionBoundMicros())) {
+            found.setAbsent();
+            return selectStatus(query, found, replicatedRound);
+        }
         boolean complete = store.tryReadPrefetched(found, getFirstReadBytes(query))
                 && (!needsSecondRead(query, found) || store.tryReadPrefetched(found, query.getMaxValueBytes()));
         return complete ? selectStatus(query, found, replicatedRound) : ReplyStatus.DEFERRED;

@@ -219,6 +219,11 @@ public final class ColdStore implements Closeable {
         return versions.isReplacedBy(version);
     }
 
+    /** See {@link RecordStore#hasOnlyOlderRecords}. */
+    public boolean hasOnlyOlderRecords(long token, long boundMicros) {
+        return versions.getMaxTimestampMicros() < boundMicros && !versions.hasReportHistory() && !mayHoldPromise(token);
+    }
+
     /** Like {@link #mayHoldToken}, for records with a promise. */
     public boolean mayHoldPromise(long token) {
         return versions.hasPromise() && promiseFilter.mayContain(token);

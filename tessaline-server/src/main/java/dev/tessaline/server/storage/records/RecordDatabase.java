@@ -104,6 +104,11 @@ public record RecordDatabase(HotStore hot, ColdStore cold, StorageSettings setti
         return tryLoadValue(address, record, maxValueBytes);
     }
 
+    /** Implements {@link RecordStore#hasOnlyOlderRecords}. The cold store knows of a record before the log drops it, so it is asked last. */
+    public boolean hasOnlyOlderRecords(long token, long boundMicros) {
+        return cold.mayHoldRecords() && !hot.mayContain(token) && cold.hasOnlyOlderRecords(token, boundMicros);
+    }
+
     /** Like {@link #tryRead}, but waits for the disk if necessary. */
     public void read(RecordBuffer record, int maxValueBytes) throws IOException {
         for (long address = hot.readHeader(record, record);
