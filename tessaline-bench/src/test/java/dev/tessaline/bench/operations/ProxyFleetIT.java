@@ -16,19 +16,19 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A thousand proxies on three nodes. It needs a limit of 10,000 open files. */
+/** A thousand proxies on three nodes. It needs a limit of 10,000 open files, and the requests of its TLS case about three CPUs. */
 @Tag("slow")
 class ProxyFleetIT {
+    private static final int PROXY_COUNT = 1000;
 
     @TempDir
     Path directory;
 
-    /** All TLS handshakes share the CPUs of one machine, on which 1,000 proxies would need over a minute of CPU time. */
     @ParameterizedTest
-    @CsvSource({"1000, false", "200, true"})
-    void proxiesThatStartAndReconnectTogetherFailNoRequest(int proxyCount, boolean usesTls) throws Exception {
+    @ValueSource(booleans = {false, true})
+    void proxiesThatStartAndReconnectTogetherFailNoRequest(boolean usesTls) throws Exception {
         ClusterSettings settings = ClusterSettings.createSmall(directory);
         SslContext tls = null;
         if (usesTls) {
@@ -48,7 +48,7 @@ class ProxyFleetIT {
                     .build();
         }
         try (LocalCluster cluster = LocalCluster.start(settings, 3);
-                ProxyFleet fleet = new ProxyFleet(proxyCount, cluster.getAddresses(), tls)) {
+                ProxyFleet fleet = new ProxyFleet(PROXY_COUNT, cluster.getAddresses(), tls)) {
             fleet.start();
             fleet.awaitRounds(3);
 
@@ -63,7 +63,7 @@ class ProxyFleetIT {
             assertThat(fleet.getFailures().stream().distinct()).isEmpty();
             assertThat(runTessaline("status", formatHostFlag(cluster.getNode(2)))
                             .output())
-                    .contains("20 of %d proxies".formatted(proxyCount));
+                    .contains("20 of %d proxies".formatted(PROXY_COUNT));
         }
     }
 }

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  */
 record ClockPoll(Predicate<List<ClockSample>> isSufficient, Consumer<List<ClockSample>> onComplete)
         implements MemberPoll.Listener<ClockReading> {
-    static final List<Duration> ATTEMPT_TIMEOUTS =
+    private static final List<Duration> ATTEMPT_TIMEOUTS =
             Stream.of(50, 100, 200, 400, 800).map(Duration::ofMillis).toList();
 
     void start(Environment environment, Rpc rpc, List<Member> peers) {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,10 @@ public final class FollowerClock extends PolledClock {
 
     /** Bounds the polls that thousands of proxies send to a cluster without an exact time. */
     private static final long MAX_RETRY_DELAY_MILLIS = 400;
+
+    /** TCP loses a request only with its connection, so earlier repetitions would just add to a node's overload. */
+    private static final List<Duration> ATTEMPT_TIMEOUTS =
+            Stream.of(250, 500, 800).map(Duration::ofMillis).toList();
 
     private final Environment environment;
     private final ClusterView cluster;
@@ -50,7 +55,7 @@ public final class FollowerClock extends PolledClock {
         super(environment);
         this.environment = environment;
         this.cluster = cluster;
-        this.poll = new MemberPoll<>(environment, rpc, GET_TIME, ClockPoll.ATTEMPT_TIMEOUTS);
+        this.poll = new MemberPoll<>(environment, rpc, GET_TIME, ATTEMPT_TIMEOUTS);
     }
 
     /** Starts the rounds, and runs {@code listener} after each. */

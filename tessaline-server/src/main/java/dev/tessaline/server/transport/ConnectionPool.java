@@ -14,7 +14,6 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.util.concurrent.ImmediateExecutor;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -27,7 +26,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -180,18 +178,14 @@ final class ConnectionPool implements Transport {
 
     private void connect(PeerConnection connection, Route route, InetSocketAddress address) {
         connection.setTarget(new PeerConnection.Target(route.destination(), address));
-        PeerNetworkSettings.Tls tls = network.settings().tls().get();
         Handshake handshake = new Handshake(
                 network,
                 new Handshake.Purpose(
                         route.lane(), loopIndex, network.localProcess().isProxy()),
-                (channel, result) -> {
-                    if (tls != null) {
-                        startClientTls(channel, tls, route.destination(), result);
-                    }
+                (channel, result) -> startClientTls(channel, route.destination(), result, () -> {
                     network.disconnectedPeers().recordConnection(route.destination());
                     connection.startFrames();
-                });
+                }));
         Bootstrap bootstrap = new Bootstrap()
                 .group(loop.getNettyLoop())
                 .channel(EventLoops.SOCKET_CHANNEL)
@@ -207,15 +201,22 @@ final class ConnectionPool implements Transport {
         connection.attachChannel(bootstrap.connect(address).channel());
     }
 
+    /** Adds the TLS handler, if any, to an opened and authenticated {@code channel}, and then runs {@code onStarted}. */
     private void startClientTls(
-            Channel channel, PeerNetworkSettings.Tls tls, NodeAddress destination, Handshake.Result handshake) {
-        boolean proxy = handshake.purpose().proxy();
-        Executor executor = proxy ? network.proxyHandshakes().createExecutor(channel) : ImmediateExecutor.INSTANCE;
-        channel.pipeline()
-                .addLast(tls.clientContext()
-                        .newHandler(channel.alloc(), destination.host(), destination.getPeerPort(), executor));
-        if (proxy) {
-            var _ = channel.write(Unpooled.wrappedBuffer(handshake.sessionProof()));
+            Channel channel, NodeAddress destination, Handshake.Result handshake, Runnable onStarted) {
+        PeerNetworkSettings.Tls tls = network.settings().tls().get();
+        if (tls == null) {
+            onStarted.run();
+        } else if (handshake.purpose().proxy()) {
+            network.proxyHandshakes().addClientHandler(tls.clientContext(), channel, destination, () -> {
+                var _ = channel.write(Unpooled.wrappedBuffer(handshake.sessionProof()));
+                onStarted.run();
+            });
+        } else {
+            channel.pipeline()
+                    .addLast(tls.clientContext()
+                            .newHandler(channel.alloc(), destination.host(), destination.getPeerPort()));
+            onStarted.run();
         }
     }
 

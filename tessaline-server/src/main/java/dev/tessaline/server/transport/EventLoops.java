@@ -27,9 +27,9 @@ public final class EventLoops implements AutoCloseable {
 
     /** Creates the loops. {@code fatalErrorHandler} receives what a task throws, and should stop the process. */
     public EventLoops(int dataLoopCount, Consumer<Throwable> fatalErrorHandler) {
-        proxyHandshakes = new HandshakeExecutor(Math.ceilDiv(dataLoopCount, 2));
         controlGroup = createGroup("control", 1);
         dataGroup = createGroup("data", dataLoopCount);
+        proxyHandshakes = new HandshakeExecutor(Math.ceilDiv(dataLoopCount, 2), dataGroup);
         controlLoop = new NettyEventLoop(controlGroup.next(), fatalErrorHandler);
         dataLoops = Stream.generate(dataGroup::next)
                 .limit(dataLoopCount)

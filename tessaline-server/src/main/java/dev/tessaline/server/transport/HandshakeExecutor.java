@@ -1,16 +1,21 @@
 package dev.tessaline.server.transport;
 
+import dev.tessaline.core.ring.NodeAddress;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLException;
 
 /**
  * Runs the cryptography of TLS handshakes on a few threads, so that a burst of new connections never stalls a data loop. Thread-safe.
@@ -25,11 +30,24 @@ public final class HandshakeExecutor implements AutoCloseable {
     private static final int MIN_BACKLOG_COUNT = 8;
     private static final Duration BACKLOG_RETENTION = Duration.ofSeconds(1);
 
+    /** Loops that keep up delay the handshakes by microseconds. If a turn takes 100 ms, they get a tenth of the time. */
+    private static final Duration SLICE_DURATION = Duration.ofMillis(10);
+
+    private static final Duration MAX_YIELD_DURATION = Duration.ofSeconds(1);
+
     private final ThreadPoolExecutor threads;
+    private final Iterable<EventExecutor> preferredLoops;
+    private volatile long sliceEndNanos = System.nanoTime();
     private final AtomicLong handshakeCount = new AtomicLong();
     private volatile long backlogEndNanos = System.nanoTime();
 
     public HandshakeExecutor(int threadCount) {
+        this(threadCount, List.of());
+    }
+
+    /** Creates threads that yield to {@code preferredLoops}: after each {@link #SLICE_DURATION}, they wait for a turn of each. */
+    HandshakeExecutor(int threadCount, Iterable<EventExecutor> preferredLoops) {
+        this.preferredLoops = preferredLoops;
         threads = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
@@ -49,16 +67,56 @@ public final class HandshakeExecutor implements AutoCloseable {
         return handler;
     }
 
+    /**
+     * Adds the client's TLS handler to {@code channel}, and then runs {@code onAdded} on its loop, unless it closes before. The
+     * handler would generate the keys of its first message on that loop, which takes most of a millisecond.
+     */
+    void addClientHandler(SslContext context, Channel channel, NodeAddress server, Runnable onAdded) {
+        Executor executor = createExecutor(channel);
+        executor.execute(() -> {
+            SslHandler handler = context.newHandler(channel.alloc(), server.host(), server.getPeerPort(), executor);
+            try {
+                handler.engine().beginHandshake();
+                channel.eventLoop().execute(() -> {
+                    if (channel.isOpen()) {
+                        channel.pipeline().addLast(handler);
+                        onAdded.run();
+                    }
+                });
+            } catch (SSLException | RejectedExecutionException _) {
+                var _ = channel.close();
+            }
+        });
+    }
+
     Executor createExecutor(Channel channel) {
         AtomicLong priority = new AtomicLong(handshakeCount.incrementAndGet());
         return step -> {
-            Task task = new Task(priority.getAndSet(Long.MAX_VALUE), step);
+            Task task = new Task(priority.getAndSet(Long.MAX_VALUE), () -> {
+                step.run();
+                yieldIfDue();
+            });
             threads.execute(task);
             if (threads.getQueue().size() >= MIN_BACKLOG_COUNT) {
                 backlogEndNanos = System.nanoTime() + BACKLOG_RETENTION.toNanos();
             }
             var _ = channel.closeFuture().addListener(_ -> threads.remove(task));
         };
+    }
+
+    /** A lower priority would do the same, but a starved thread delays every safepoint of the JVM. */
+    private void yieldIfDue() {
+        if (System.nanoTime() - sliceEndNanos < 0 || threads.getQueue().size() < MIN_BACKLOG_COUNT) {
+            return;
+        }
+        try {
+            for (EventExecutor loop : preferredLoops) {
+                var _ = loop.submit(() -> {}).awaitUninterruptibly(MAX_YIELD_DURATION.toMillis());
+            }
+        } catch (RejectedExecutionException _) {
+            // The process is stopping.
+        }
+        sliceEndNanos = System.nanoTime() + SLICE_DURATION.toNanos();
     }
 
     /** Returns whether handshakes have waited for each other in the last second. */

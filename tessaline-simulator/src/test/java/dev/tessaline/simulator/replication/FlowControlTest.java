@@ -51,6 +51,20 @@ class FlowControlTest extends CoordinatorFixture {
     }
 
     @Test
+    void probesOfAStalledReplicaBecomeRarer() {
+        second.host.pause(Duration.ofSeconds(1));
+        third.host.crash();
+        List<Packet> stores = recordStoresTo(second);
+
+        List<CompletableFuture<WriteResult>> writes = sendReports(first, createKeys(1));
+        cluster.simulation.runFor(Duration.ofMillis(900));
+        // The store, and probes after about 50, 100, 200, 400, 600 and 800 ms
+        assertThat(stores).hasSizeBetween(6, 7);
+
+        writes.forEach(cluster::awaitResult);
+    }
+
+    @Test
     void aReplicaWithAHungDiskQueuesNoStoreOrProbeBeyondItsCapacity() {
         SimulatedDisk disk = third.host.getDisk();
         disk.setWriteQueueCapacity(3);

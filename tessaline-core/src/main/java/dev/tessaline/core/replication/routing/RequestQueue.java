@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class RequestQueue {
     static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
 
+    private static final long MAX_PROBE_INTERVAL_NANOS = 4 * PROBE_INTERVAL_NANOS;
     private static final int WINDOW_BATCH_COUNT = 4;
     private static final int MAX_BATCH_BYTES = 192 << 10;
     private static final long MAX_DELAY_NANOS = Duration.ofMillis(100).toNanos();
@@ -186,7 +187,7 @@ public final class RequestQueue {
             }
             sentPosition = tailPosition;
             acknowledgedPosition = tailPosition;
-        } else if (acknowledgedPosition < sentPosition && nowNanos - lastSendNanos >= PROBE_INTERVAL_NANOS) {
+        } else if (acknowledgedPosition < sentPosition && nowNanos - lastSendNanos >= getProbeIntervalNanos()) {
             sendBatch(new RequestBatch(kind));
         } else if (duePosition < tailPosition && nowNanos - lastSendNanos >= MAX_DELAY_NANOS) {
             endDelay();
@@ -200,6 +201,11 @@ public final class RequestQueue {
 
     boolean isLocal() {
         return peer.isLocal();
+    }
+
+    /** Doubles while the replica is silent. The probes of a thousand coordinators would otherwise keep an overloaded one so. */
+    private long getProbeIntervalNanos() {
+        return Math.clamp(lastSendNanos - lastProgressNanos, PROBE_INTERVAL_NANOS, MAX_PROBE_INTERVAL_NANOS);
     }
 
     private boolean isIdle() {
