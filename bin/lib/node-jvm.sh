@@ -16,6 +16,8 @@ readonly MIN_DIRECT_MIB=384
 # The client chooses the size of its TLS records. A waiting connection holds a decrypted one, and a buffer for two more.
 readonly TLS_CONNECTION_KIB=64
 readonly DEFAULT_MAX_CLIENTS=10000
+readonly PROXY_HEAP_MIB=104
+readonly PROXY_CLIENT_HEAP_KIB=24
 # With less, allocation outruns a concurrent collector under load.
 readonly MIN_CONCURRENT_HEAP_MIB=384
 # Touching more would delay the start by many seconds.
@@ -152,12 +154,20 @@ add_node_jvm_options() {
   fi
 }
 
-# Appends to the array jvm_options. $@: the arguments of `proxy`. The heap limit keeps the process within 256 MiB.
+# Appends to the array jvm_options. $@: the arguments of `proxy`. The heap limit keeps the process within 256 MB,
+# unless the operator chooses a limit on clients.
 add_proxy_jvm_options() {
-  jvm_options+=(-Xmx120m "-XX:MaxDirectMemorySize=$((MIN_DIRECT_MIB + $(get_tls_buffer_mib "$@")))m")
+  local client_count
+  client_count=$(get_setting max-clients "$@")
+  [[ $client_count =~ ^[0-9]{1,10}$ ]] || client_count=0
+  jvm_options+=("-Xmx$((PROXY_HEAP_MIB + (10#$client_count * PROXY_CLIENT_HEAP_KIB >> 10)))m")
+  jvm_options+=("-XX:MaxDirectMemorySize=$((MIN_DIRECT_MIB + $(get_tls_buffer_mib "$@")))m")
   jvm_options+=(-XX:+ExitOnOutOfMemoryError -Xlog:async -XX:AsyncLogBufferSize=512k)
   # Requests leave little alive, so a collection of this young generation takes about a millisecond.
-  jvm_options+=(-XX:+UseSerialGC -Xms40m -Xmn16m -XX:CICompilerCount=2 -XX:TrimNativeHeapInterval=10000)
+  jvm_options+=(-XX:+UseSerialGC -Xms40m -Xmn16m -XX:+AlwaysPreTouch -XX:CICompilerCount=2)
+  # The C library would keep what the compiler and large frames have freed, about 20 MiB.
+  jvm_options+=(-XX:TrimNativeHeapInterval=1000)
+  export MALLOC_MMAP_THRESHOLD_=${MALLOC_MMAP_THRESHOLD_:-1048576} MALLOC_TRIM_THRESHOLD_=${MALLOC_TRIM_THRESHOLD_:-2097152}
   jvm_options+=(-XX:InlineSmallCode=1000 -XX:FreqInlineSize=150 -XX:LoopUnrollLimit=16)
   jvm_options+=(-XX:+UseCompactObjectHeaders --sun-misc-unsafe-memory-access=allow
     -Dio.netty.leakDetection.level=disabled)

@@ -11,7 +11,13 @@ import dev.tessaline.bench.cluster.ClusterSettings;
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.NodeProcess;
+import dev.tessaline.core.ring.NodeAddress;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -98,6 +104,40 @@ class ProxyIT {
             session.checkAcknowledgedKeys();
         }
         assertThat(proxy.readPeakResidentBytes()).isLessThan(256_000_000);
+    }
+
+    /** The nodes may be too slow for this load, so a reply may be an error. */
+    @Test
+    void staysWithin256MegabytesWithThousandsOfBusyClients() throws Exception {
+        int commandCount = 40;
+        NodeProcess busyProxy = cluster.addProxy("r2");
+        busyProxy.start();
+        busyProxy.waitUntilReady(TIMEOUT);
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            while (sockets.size() < 4000) {
+                NodeAddress address = busyProxy.getAddress();
+                sockets.add(new Socket(InetAddress.ofLiteral(address.host()), address.port()));
+            }
+            for (int index = 0; index < sockets.size(); index++) {
+                String command = "SET busy:%d %s\r\n".formatted(index, "v".repeat(500));
+                sockets.get(index)
+                        .getOutputStream()
+                        .write(command.repeat(commandCount).getBytes(UTF_8));
+            }
+            for (Socket socket : sockets) {
+                var replies = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+                assertThat(replies.lines().limit(commandCount)).hasSize(commandCount);
+            }
+
+            assertThat(busyProxy.readPeakResidentBytes()).isLessThan(256_000_000);
+            System.out.println(busyProxy.readPeakResidentBytes()); // DBG
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+            busyProxy.kill();
+        }
     }
 
     @Test

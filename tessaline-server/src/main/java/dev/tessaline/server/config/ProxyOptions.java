@@ -19,6 +19,11 @@ public final class ProxyOptions {
     private static final int MAX_PORT = 65535;
     private static final int MAX_HOST_NAME_LENGTH = 57;
 
+    /** These fit in the proxy's 256 MB. A busy connection takes about 14 KiB, and up to 80 with TLS. */
+    private static final int DEFAULT_MAX_CLIENT_COUNT = 5000;
+
+    private static final int DEFAULT_MAX_TLS_CLIENT_COUNT = 500;
+
     @Option(names = "--port", paramLabel = "PORT", description = "Client port. Required.")
     private @Nullable Integer port;
 
@@ -99,6 +104,8 @@ public final class ProxyOptions {
         if (getSeeds().isEmpty()) {
             throw new ConfigurationException("--seeds must name at least one node");
         }
+        requestOptions.setDefaultMaxClientCount(
+                tlsOptions.getClientPortFiles().isEmpty() ? DEFAULT_MAX_CLIENT_COUNT : DEFAULT_MAX_TLS_CLIENT_COUNT);
         requestOptions.validateSettings();
         name = name == null ? createDefaultName() : name;
         NodeOptions.checkName("--name", name);

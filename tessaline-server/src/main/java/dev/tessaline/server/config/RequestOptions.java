@@ -5,7 +5,9 @@ import dev.tessaline.core.runtime.EventLog;
 import dev.tessaline.server.resp.session.RespSettings;
 import dev.tessaline.server.transport.DescriptorLimits;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The limits on clients and their requests, shared by nodes and proxies. */
@@ -16,8 +18,8 @@ public final class RequestOptions {
     @Option(
             names = "--max-clients",
             paramLabel = "COUNT",
-            description = "Limit on client connections. Default: ${DEFAULT-VALUE}.")
-    private int maxClientCount = RespSettings.DEFAULT.maxConnections();
+            description = "Limit on client connections. Default: 10000; on a proxy 5000, or 500 with TLS.")
+    private @Nullable Integer maxClientCount;
 
     @Option(
             names = "--request-timeout-ms",
@@ -26,8 +28,19 @@ public final class RequestOptions {
     private long requestTimeoutMillis =
             ReplicationSettings.DEFAULT.requestTimeout().toMillis();
 
+    private int defaultMaxClientCount = RespSettings.DEFAULT.maxConnections();
+
+    /** It must precede the other methods. */
+    void setDefaultMaxClientCount(int count) {
+        defaultMaxClientCount = count;
+    }
+
+    private int getMaxClientCount() {
+        return Objects.requireNonNullElse(maxClientCount, defaultMaxClientCount);
+    }
+
     void validateSettings() {
-        NodeOptions.checkRange("--max-clients", maxClientCount, 1, Integer.MAX_VALUE);
+        NodeOptions.checkRange("--max-clients", getMaxClientCount(), 1, Integer.MAX_VALUE);
         NodeOptions.checkRange(
                 "--request-timeout-ms", requestTimeoutMillis, MIN_REQUEST_TIMEOUT_MILLIS, MAX_REQUEST_TIMEOUT_MILLIS);
     }
@@ -38,15 +51,16 @@ public final class RequestOptions {
 
     public RespSettings createRespSettings(Supplier<Credentials> credentials, long heapBytes, EventLog log) {
         DescriptorLimits limits = DescriptorLimits.ofProcess();
-        int clientCount = Math.min(maxClientCount, limits.getMaxClientCount());
-        if (clientCount < maxClientCount) {
+        int requestedCount = getMaxClientCount();
+        int clientCount = Math.min(requestedCount, limits.getMaxClientCount());
+        if (clientCount < requestedCount) {
             log.warn(
                     "the limit of %d open files allows %d clients, not --max-clients %d; raise it (ulimit -n) to at least %d"
                             .formatted(
                                     limits.descriptorCount(),
                                     clientCount,
-                                    maxClientCount,
-                                    DescriptorLimits.getRequiredDescriptorCount(maxClientCount)));
+                                    requestedCount,
+                                    DescriptorLimits.getRequiredDescriptorCount(requestedCount)));
         }
         return new RespSettings(() -> credentials.get().passwords(), clientCount, heapBytes / 4, getRequestTimeout());
     }

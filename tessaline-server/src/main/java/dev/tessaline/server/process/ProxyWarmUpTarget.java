@@ -67,6 +67,8 @@ final class ProxyWarmUpTarget implements WarmUp.Target {
 
     @Override
     public WarmUpClient start(ResourceScope resources, Consumer<Throwable> failureHandler) throws IOException {
+        // What the warm-up has promoted would otherwise cause a full collection under real load.
+        resources.add(System::gc);
         long clusterId = random.nextLong() | 1;
         List<ScratchReplica> replicas = new CopyOnWriteArrayList<>();
         List<ReplicaProcess> processes = new ArrayList<>();

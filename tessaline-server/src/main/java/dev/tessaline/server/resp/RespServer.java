@@ -60,6 +60,8 @@ public final class RespServer implements AutoCloseable {
      */
     private static final int SHARED_CHUNK_BYTES = 8 << 20;
 
+    private static final int PROXY_SHARED_CHUNK_BYTES = 2 << 20;
+
     private static final int MAX_CHUNK_BYTES = 64 << 10;
     private static final int MIN_CHUNK_BYTES = 4 << 10;
     /** The connections of a machine that has vanished close within two minutes. */
@@ -239,8 +241,9 @@ public final class RespServer implements AutoCloseable {
                 .toList()
                 .indexOf(channel.eventLoop());
         int connectionCount = state.getConnectionCount().incrementAndGet();
-        int chunkBytes = Math.clamp(
-                Integer.highestOneBit(SHARED_CHUNK_BYTES / connectionCount), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+        int sharedBytes = settings.proxy() ? PROXY_SHARED_CHUNK_BYTES : SHARED_CHUNK_BYTES;
+        int chunkBytes =
+                Math.clamp(Integer.highestOneBit(sharedBytes / connectionCount), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
         channel.config()
                 .setRecvByteBufAllocator(
                         new AdaptiveRecvByteBufAllocator(MIN_CHUNK_BYTES, MIN_CHUNK_BYTES, chunkBytes));

@@ -3,7 +3,9 @@ package dev.tessaline.server.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessaline.core.runtime.EventLog;
 import dev.tessaline.server.config.ProxyOptions;
+import dev.tessaline.server.transport.DescriptorLimits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +25,17 @@ class ProxySettingsTest {
         assertThat(options.getListenAddress().isLoopbackAddress()).isTrue();
         assertThat(options.getHttpPort()).isEqualTo(8379);
         assertThat(options.getName()).endsWith("-6379");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"--name=p, 5000", "--tls-cert-file=proxy.pem, 500", "--tls-cert-file=proxy.pem --max-clients=600, 600"})
+    void defaultLimitOnClientsDependsOnTls(String flags, int expectedCount) {
+        ProxyOptions options = loadOptions(REQUIRED_FLAGS + " " + flags);
+
+        assertThat(options.getRequestOptions()
+                        .createRespSettings(options.getCredentials(), 1 << 20, EventLog.SILENT)
+                        .maxConnections())
+                .isEqualTo(Math.min(expectedCount, DescriptorLimits.ofProcess().getMaxClientCount()));
     }
 
     @Test

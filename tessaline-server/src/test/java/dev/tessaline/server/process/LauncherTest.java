@@ -48,6 +48,14 @@ class LauncherTest {
                 .contains(" -XX:MaxDirectMemorySize=%s ".formatted(expectedLimit));
     }
 
+    @ParameterizedTest
+    @CsvSource({"--port 6379, 104m", "--max-clients 10240, 344m", "--max-clients many, 104m"})
+    void heapOfAProxyGrowsWithAChosenLimitOnClients(String arguments, String expectedLimit) throws Exception {
+        assertThat(runScript(
+                        "jvm_options=(); add_proxy_jvm_options %s; echo \"${jvm_options[@]}\"".formatted(arguments)))
+                .contains("-Xmx%s ".formatted(expectedLimit));
+    }
+
     /** The JVM refuses to start with two collectors. The options with {@code -XX:-UseZGC} are those of release 0.6.0's manual. */
     @ParameterizedTest
     @CsvSource({
