@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ public final class Workload {
     private final Map<SimulatedNode, Long> failureCounts = new LinkedHashMap<>();
     private final Map<SimulatedNode, String> firstFailures = new HashMap<>();
     private @Nullable MixedWorkload mixedWorkload;
+    private Predicate<SimulatedNode> isFaultyCoordinator = _ -> false;
     private boolean stopped;
     private int openCount;
     private long successCount;
@@ -97,6 +99,11 @@ public final class Workload {
             mixedWorkload.sendBurstForAnyKey(
                     key -> isMoving(node.getState(key.getToken()).descriptor()));
         }
+    }
+
+    /** A fault of such a coordinator can delay its forwarded writes, so their failures do not count against the home. */
+    public void setFaultyCoordinators(Predicate<SimulatedNode> isFaulty) {
+        isFaultyCoordinator = isFaulty;
     }
 
     public void stopSending() {
@@ -211,8 +218,10 @@ public final class Workload {
             if (call.isSuccessful()) {
                 successCount++;
             } else if (coordinator.isRunning() && !isExpectedFailure.getAsBoolean()) {
-                SimulatedNode node = Objects.requireNonNullElse(
-                        forwards.findLateHome(coordinator, forwardableKeys, call, startNanos), coordinator);
+                SimulatedNode node = isFaultyCoordinator.test(coordinator)
+                        ? coordinator
+                        : Objects.requireNonNullElse(
+                                forwards.findLateHome(coordinator, forwardableKeys, call, startNanos), coordinator);
                 failureCounts.merge(node, 1L, Long::sum);
                 firstFailures.computeIfAbsent(node, _ -> "at %s: %s".formatted(scheduler.getTime(), call));
             }

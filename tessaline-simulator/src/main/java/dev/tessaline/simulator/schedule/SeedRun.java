@@ -146,6 +146,7 @@ public final class SeedRun {
             counts.put("runs with proxies", 1L);
         }
         Workload workload = cluster.startWorkload(context.parameters.workload());
+        workload.setFaultyCoordinators(context.parameters.profile()::allowsFailedRequestAt);
 
         if (baseKind == RunKind.CONTENTION) {
             workload.startMixedRequests(context.random.drawMillis(15, 80), clocks.isConfinedToOneRack());
