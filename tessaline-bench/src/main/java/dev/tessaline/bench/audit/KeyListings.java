@@ -56,6 +56,10 @@ final class KeyListings {
         try (Stream<String> lines = Files.lines(file)) {
             lines.forEach(line -> {
                 JsonObject fields = JsonParser.parseString(line).getAsJsonObject();
+                if (fields.has("hash")) {
+                    addKey("export", fields.get("key").getAsString(), Access.PRESENT);
+                    return;
+                }
                 byte[] value = fields.has("value")
                         ? fields.get("value").getAsString().getBytes(StandardCharsets.UTF_8)
                         : Base64.getDecoder().decode(fields.get("value_base64").getAsString());
