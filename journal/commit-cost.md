@@ -47,6 +47,17 @@ Nothing else stands out. One item was avoidable: each read checked the age of th
 
 So it saves about 0.1 µs where the keys are in the processor's cache, as popular ones are. With cache misses the runs show no gain, and the last row shows an unexplained loss.
 
+Later, at 1,000,000 requests/s, the commit thread took 60% of its core, and the data loops were the limit. Its profile suggested three changes. Old and new ran side by side,
+with `fleet:500000:300000:6` on a busy machine. **None gained anything, and all were dropped.**
+
+| Change | CPU per write with its reads, µs: before | After |
+|---|---|---|
+| A cache line of its own for each tail that the loops' fields shared, and a table of the frame's keys that starts at 8 KiB instead of 128 | 4.3, 4.5, 4.7, 4.6 | 4.8, 4.7, 4.4, 4.7 |
+| Those cache lines, and all lookups of a frame before all its copies | 4.6, 4.8 | 4.7, 4.8 |
+
+The samples only moved to the next access of memory. That benchmark has one reader, so three loops may gain more from the cache lines. The merge could also pass the address that it has found to the indexer.
+That second lookup is 7-9% of the commit thread, and about 1.5% of a request.
+
 Requests that read the tables have [an entry of their own](uncached-requests.md).
 
 ## The first `SCAN` after a mass expiry

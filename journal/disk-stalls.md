@@ -20,7 +20,16 @@ The slow periods have the stalls' length and period without any product code. Th
 We infer that it throttles the guest near 10 GB of dirty pages, and writes them back after Linux's 30 s. We cannot see the host.
 
 Hosts differ. The slow periods here were far milder than the stalls, and a second machine had none: there a writer beside the cluster kept a mean of 0.3-0.5 ms, with either log.
-**So the stall of 1.7 s was not reproduced, and the change below is shown only to stay under the size at which the device slowed.**
+
+**A third machine reproduced the stalls, and only with long laps.** Three nodes of 4 cores with 2 M keys ran at 650,000 requests/s for 86 s. Beside them, a plain writer made a synced write of 16 KiB every 2 ms.
+The nodes had no warm-up, so each run began with a backlog, which lasted up to 40 s and sets the p99 of a whole run.
+
+| Laps, in turns | Median, ms | p99, s | In the second run: the plain writer's mean | The cluster's p99 after 40 s |
+|---|---|---|---|---|
+| Long | 41, 3.6, 263 | 4.9, 2.2, 4.7 | 0.5 ms, but **4-12 ms in seconds 24-32, 52-68 and 84-100** | 4-9 ms, but **1.0-2.4 s in seconds 52-68**, and 17-33 ms in 84-100 |
+| Short | Cut off, 2.5, 5.2 | Cut off, 0.9, 2.1 | 0.3-0.6 ms throughout | 3-8 ms throughout |
+
+Only that pair has timelines, because our script failed on runs in which the generator had dropped requests. We had prepared to revert short laps, and this pair kept them.
 
 ## Options
 
@@ -30,7 +39,7 @@ Hosts differ. The slow periods here were far milder than the stalls, and a secon
 | With Zstandard, level -3 | 54-58%, for 1.1-1.7 µs |
 | With Zstandard, level 1 | 31-34%, for 1.6-2.2 µs in frames of 128 KiB, and 2.7-3.0 µs in frames of 8 KiB |
 | **End a lap once it holds about 1.5 rounds of the writes** | 53-65% of the distinct blocks with 2 M keys, and 32% with 1 M. No CPU time, and no new format. |
-| Extents that are reused last in, first out | It could also grow at any moment. It needs a new format, and new rules for torn writes. Not built. |
+| Extents that are reused last in, first out | It needs a map of the extents on disk, and new rules for torn writes. [A skip](#growing-at-any-moment) does with one bit. Not built. |
 
 Compression was measured with the system's libraries on 100 MB of a node's log, three times each, and not built into the engine. Three replicas and one write in three make that the cost per request too: 13-25% of
 a pipelined one, all before the sync. A value that memory lacks would also need its whole frame decompressed. It would pay where a disk's bandwidth is the limit; the fleet's nodes write 7 MB/s.
@@ -57,9 +66,24 @@ bin/tessaline bench fleet --keys 2000000 --threads 6 --mget-fraction 0.2 --rate 
 
 With 1 M keys in `StorageBenchmark`, the log took 1.2 GB instead of 3.7, and opening it after a kill 2.1-2.2 s instead of 4.0-5.2 (two alternating runs).
 
-**The price.** A lap can grow only while the head is in it. If the round suddenly becomes much longer while the head is still in the previous lap, the rest of that lap goes through the tables.
-The long log had that case too, but later and less often. We switched from 1 M keys to new ones at 150,000 writes/s, at five moments. Three runs kept a p99 of 8-19 ms. The other two
-had 355 ms and over 1 s in the next 12 s. The long log had 14 and 34 ms in two runs. We accept that once per change of the keys, rather than a stall in every lap. Extents would remove it.
+## Growing at any moment
+
+At first, a lap could grow only while the head was in it. If the hot keys changed while the head was in the previous lap, the rest of that lap went through the tables. In two of five such changes, writes
+then had a p99 of 355 ms and over 1 s, against 14 and 34 ms with the long log. We had accepted that, but it was a regression.
+
+Now the tail **skips** the previous lap before it reaches a live head, and the present lap continues behind that one's end. One bit of a frame's header says so, which needs data format 6.
+The skipped positions count as used until the head has passed them. So a position is still its lap's origin plus its offset, and the rules for space and torn writes are unchanged. The search for frames after a damaged one
+had to include the rest of the file. A lap is short only if the next could skip it within 8 GiB.
+
+`StorageBenchmark` with 5,120 MiB ran `write:1000000:300000:SECONDS write:100000000:150000:12`, in turns on a busy machine.
+
+| The keys change after | p99 without the skip, ms | Tables, MB | p99 with it | Tables, MB |
+|---|---|---|---|---|
+| 10 s | 218 | 13 | 6 | 0 |
+| 12 s | 7 | 0 | 11 | 0 |
+| 14 s | Over 1,000 | 159 | 7 | 0 |
+
+The former keys are never overwritten, so the log then grows to its limit, and they reach the tables there, as in 0.6.0. Long laps could skip too. That would waste up to half of their limit, and was not tried.
 
 ## Deleting files stalls the disk too
 
@@ -69,4 +93,5 @@ A checkpoint's small files are no such problem: deleting one takes 0.3-0.5 ms.
 
 ## Tests
 
-`ShortLapTest` checks the size of the file, the reach of the change log, stray and random keys, and a round that grows. `StorageModelTest` runs short laps among restarts and torn writes.
+`ShortLapTest` checks the size of the file, the reach of the change log, stray and random keys, a round that grows, and new hot keys at four moments of a lap. `RingLogTest` tears and damages frames
+around skips, and `StorageModelTest` runs short laps among restarts and torn writes.

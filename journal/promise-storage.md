@@ -78,6 +78,8 @@ key with a promise from slowing the others.
 
 **The target is met, but the suspect was wrong, or at least not shown right.** The marks' own gain is below the noise; by the profile it is about 3% of the Java time. The rest comes from other changes to the request path, and the 12% stays unexplained.
 
+Beyond memory, later runs cost [0-24% less than 0.6.0](uncached-requests.md#in-a-cluster).
+
 Side by side, the write-only runs of 0.7.0 had a p99 of 150-670 ms in all six pairs, and those of 0.6.0 5-33 ms. Alone, its longest request took 73 ms, and no JVM pause reached 100 ms. The likely cause is [a neighbour's deleted files](disk-stalls.md#deleting-files-stalls-the-disk-too).
 Tables with many promises were not timed under blind writes; `PromiseFilterTest` only counts their lookups.
 

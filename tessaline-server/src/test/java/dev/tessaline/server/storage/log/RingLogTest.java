@@ -136,6 +136,9 @@ class RingLogTest {
                             .asSlice(offset, frame.payloadBytes())
                             .toArray(ValueLayout.JAVA_BYTE)))));
             assertThat(replayed).containsExactlyElementsOf(frames);
+            try (LogReader reader = opened.openReader(0)) {
+                assertThat(reader.verifyFrames(head, opened.getTail())).isEqualTo(opened.getTail());
+            }
             resources.release();
             return opened;
         }
