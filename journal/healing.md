@@ -67,6 +67,8 @@ The consent covers the whole ring, because the exclusion has erased the node's t
 One race remains, as for `remove`. If the initiator dies between saving the removal and gossiping it, and returns after the node has come back and replaced another, that node is removed with its ranges.
 They then have two copies, as after any death. A node that returns on an old release after an upgrade should log `upgrade this node`, and exit as removed once upgraded; no later feature level exists to test that.
 
+A random seed found that the first version removed a spare which booted three seconds after its rack's only node, at the end of a long outage. The delay now counts only while a member of that rack is UP.
+
 ## A spare that runs out of space
 
 The estimate before a rebuild can be wrong, and the data can grow. Such a spare was UP, so nothing replaced it. Releasing its tokens would leave a vacancy, or an empty rack, which is why `cancel` is refused

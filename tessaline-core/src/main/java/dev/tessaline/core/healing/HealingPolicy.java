@@ -10,8 +10,12 @@ import dev.tessaline.core.ring.TokenMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +37,9 @@ final class HealingPolicy {
 
     /** When this process started, or healing was last paused or suspended. No earlier time counts toward a delay. */
     private long graceStartNanos;
+
+    /** For each rack that has an UP member, since when that has been so. */
+    private final Map<Integer, Long> rackUpNanos = new HashMap<>();
 
     HealingPolicy(HealingContext context) {
         this.context = context;
@@ -59,6 +66,7 @@ final class HealingPolicy {
                 }
             }
         }
+        updateUpRacks();
         subjects = membership.getMembers().stream().filter(this::isSubject).toList();
         manyNodesDown = membership.isIsolated()
                 || isAboveFraction(
@@ -70,6 +78,22 @@ final class HealingPolicy {
                                         .count(),
                                 activeCounts[rack],
                                 MAX_DOWN_FRACTION_OF_RACK));
+    }
+
+    private void updateUpRacks() {
+        Set<Integer> upRacks = membership.getMembers().stream()
+                .filter(member -> membership.isUp(member.id()))
+                .map(Member::rack)
+                .collect(Collectors.toSet());
+        rackUpNanos.keySet().retainAll(upRacks);
+        upRacks.forEach(rack -> rackUpNanos.putIfAbsent(rack, context.getTimeNanos()));
+    }
+
+    /** The machines of a rack return one by one after its outage, so that time says nothing about {@code member}. */
+    private Duration limitToRackUptime(Member member, Duration duration) {
+        long nowNanos = context.getTimeNanos();
+        return Duration.ofNanos(
+                Math.min(duration.toNanos(), nowNanos - rackUpNanos.getOrDefault(member.rack(), nowNanos)));
     }
 
     private static boolean isAboveFraction(long downCount, int memberCount, double fraction) {
@@ -224,7 +248,7 @@ final class HealingPolicy {
     /** Returns whether this node should remove {@code member} now. Only the first NORMAL members that are UP do so. */
     boolean isRemovalDue(Member member) {
         return isRemovable(member)
-                && limitToGracePeriod(context.peers().getDownDuration(member.id()))
+                && limitToGracePeriod(limitToRackUptime(member, context.peers().getDownDuration(member.id())))
                                 .compareTo(context.settings().removalDelay())
                         >= 0
                 && membership.getMembers().stream()

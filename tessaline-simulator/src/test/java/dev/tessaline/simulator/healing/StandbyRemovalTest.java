@@ -102,6 +102,18 @@ class StandbyRemovalTest {
     }
 
     @Test
+    void spareThatReturnsLastAfterALongOutageOfItsRackStays() {
+        node.crash();
+        spare.crash();
+        scenario.cluster.runFor(REMOVAL_DELAY.multipliedBy(2));
+
+        node.start();
+        scenario.cluster.runFor(REMOVAL_DELAY.dividedBy(2));
+
+        assertThat(getState(scenario.ownerC, spare)).isEqualTo(NodeState.SPARE);
+    }
+
+    @Test
     void spareThatAnswersOverTcpStays() {
         scenario.cluster
                 .getNetwork()
