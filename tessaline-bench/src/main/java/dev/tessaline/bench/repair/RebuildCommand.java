@@ -91,9 +91,6 @@ public class RebuildCommand extends RepairBenchmark implements Callable<Integer>
         nodes.waitUntilSettled(TIMEOUT);
     }
 
-    /** Runs after each rebuild of {@code node}. */
-    void verifyStoppedNode(NodeProcess node) throws IOException {}
-
     /** A node that stops without its peers' cursors compares all keys at its next start. */
     static void waitForSavedCursors(LocalCluster nodes) throws IOException, InterruptedException {
         waitUntilRepaired(nodes);

@@ -42,6 +42,9 @@ abstract class RepairBenchmark {
     /** Runs before the preload. */
     void prepareNodes(LocalCluster nodes) throws IOException, InterruptedException {}
 
+    /** Runs when {@code node} has received its ranges. */
+    void verifyStoppedNode(NodeProcess node) throws IOException {}
+
     /** Returns the exit code. */
     final int runBenchmark(Workload workload, int joinerCount) throws IOException, InterruptedException {
         RespSettings respSettings = RespSettings.DEFAULT.withRouting(RespSettings.Routing.LISTED_SLOTS);

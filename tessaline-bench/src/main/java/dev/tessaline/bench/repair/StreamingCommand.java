@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "streaming",
         description = "Measures joins, leaves and replacements of running nodes, idle and under the fleet workload.")
-public final class StreamingCommand extends RepairBenchmark implements Callable<Integer> {
+public class StreamingCommand extends RepairBenchmark implements Callable<Integer> {
     private static final Duration WARM_UP_DURATION = Duration.ofSeconds(10);
     private static final Duration BASELINE_DURATION = Duration.ofSeconds(5);
 
@@ -81,6 +81,10 @@ public final class StreamingCommand extends RepairBenchmark implements Callable<
                 measureLeave(nodes, new Move(joiner, owner, generator, rate), dataBytes);
             }
         }
+        owner.kill();
+        verifyStoppedNode(owner);
+        owner.start();
+        nodes.waitUntilSettled(TIMEOUT);
     }
 
     private static void measureLeave(LocalCluster nodes, Move leave, double dataBytes)
@@ -122,6 +126,7 @@ public final class StreamingCommand extends RepairBenchmark implements Callable<
 
         private Totals start = new Totals(0, 0, 0, 0, 0);
         private Totals end = start;
+        private long peakDiskBytes;
 
         private record Totals(
                 long timeNanos, long sourceCpuNanos, long receiverCpuNanos, double fileBytes, double recordBytes) {}
@@ -144,12 +149,16 @@ public final class StreamingCommand extends RepairBenchmark implements Callable<
         }
 
         void waitForEnd(Predicate<ClusterStatus> isDone) throws IOException, InterruptedException {
-            Polling.waitUntil(receiver + " has its ranges", TIMEOUT, () -> {
-                end = readTotals();
-                return NodeHttp.fetchStatus(receiver.getAddress())
-                        .filter(isDone)
-                        .isPresent();
-            });
+            try (var diskUsage =
+                    new DiskUsageSampler(receiver.getDataDirectory().resolve("records"))) {
+                Polling.waitUntil(receiver + " has its ranges", TIMEOUT, () -> {
+                    end = readTotals();
+                    return NodeHttp.fetchStatus(receiver.getAddress())
+                            .filter(isDone)
+                            .isPresent();
+                });
+                peakDiskBytes = diskUsage.getPeakBytes();
+            }
             if (rate > 0) {
                 generator.stopLoad("move");
             }
@@ -158,7 +167,7 @@ public final class StreamingCommand extends RepairBenchmark implements Callable<
         void printResult(String name, double dataBytes) throws IOException {
             double seconds = (end.timeNanos - start.timeNanos) / 1e9;
             System.out.printf(
-                    "%s: %.1f GB in %.1f s, %.0f MB/s; CPU %.2f+%.2f s/GB; %.0f MB of files and %.0f MB of records; peak memory %d MiB%n",
+                    "%s: %.1f GB in %.1f s, %.0f MB/s; CPU %.2f+%.2f s/GB; %.0f MB of files and %.0f MB of records; peak memory %d MiB and disk %d MB%n",
                     name,
                     dataBytes / 1e9,
                     seconds,
@@ -167,7 +176,8 @@ public final class StreamingCommand extends RepairBenchmark implements Callable<
                     (end.receiverCpuNanos - start.receiverCpuNanos) / dataBytes,
                     (end.fileBytes - start.fileBytes) / 1e6,
                     (end.recordBytes - start.recordBytes) / 1e6,
-                    receiver.readPeakResidentBytes() >> 20);
+                    receiver.readPeakResidentBytes() >> 20,
+                    peakDiskBytes / 1_000_000);
         }
 
         private Totals readTotals() throws InterruptedException {

@@ -24,7 +24,7 @@ import org.rocksdb.RocksDBException;
  */
 public final class TableDataset {
     /** With values of 512 bytes, a partition gives a file of the size that compactions write. */
-    private static final int KEYS_PER_PARTITION = 200_000;
+    private static final int KEYS_PER_PARTITION = 180_000;
 
     private static final int PAGE_BYTES = 1 << 20;
     private static final int RUN_ID = 1;
@@ -32,21 +32,27 @@ public final class TableDataset {
 
     private final ValueCodec codec;
     private final Version version = new Version(System.currentTimeMillis() * 1000, 0);
-    private final int partitionBitCount;
+
+    /** The first token of each partition. */
+    private final long[] firstTokens;
+
     private final List<int[]> keyIndexesByPartition;
 
-    /** Creates the dataset of the keys of {@code workload}, which has no cold keys. */
+    /** Creates the dataset of the keys of {@code workload}. */
     public TableDataset(Workload workload) {
         codec = new ValueCodec(workload, RUN_ID);
-        partitionBitCount = Integer.SIZE - Integer.numberOfLeadingZeros(1 + workload.keyCount() / KEYS_PER_PARTITION);
-        int[] partitions = new int[workload.keyCount()];
-        Arrays.parallelSetAll(partitions, keyIndex ->
-                (int) ((createKey(keyIndex).getToken() - Long.MIN_VALUE) >>> (Long.SIZE - partitionBitCount)));
-        List<IntStream.Builder> builders = IntStream.range(0, 1 << partitionBitCount)
-                .mapToObj(_ -> IntStream.builder())
-                .toList();
-        for (int keyIndex = 0; keyIndex < partitions.length; keyIndex++) {
-            builders.get(partitions[keyIndex]).add(keyIndex);
+        long[] tokens = new long[workload.getTotalKeyCount()];
+        Arrays.parallelSetAll(tokens, keyIndex -> createKey(keyIndex).getToken());
+        long[] sortedTokens = tokens.clone();
+        Arrays.parallelSort(sortedTokens);
+        firstTokens = IntStream.iterate(0, index -> index < tokens.length, index -> index + KEYS_PER_PARTITION)
+                .mapToLong(index -> sortedTokens[index])
+                .toArray();
+        List<IntStream.Builder> builders =
+                Arrays.stream(firstTokens).mapToObj(_ -> IntStream.builder()).toList();
+        for (int keyIndex = 0; keyIndex < tokens.length; keyIndex++) {
+            int index = Arrays.binarySearch(firstTokens, tokens[keyIndex]);
+            builders.get(index >= 0 ? index : -index - 2).add(keyIndex);
         }
         keyIndexesByPartition =
                 builders.stream().map(builder -> builder.build().toArray()).toList();
@@ -72,8 +78,8 @@ public final class TableDataset {
     public void verifyRecords(ColdStore store) {
         forEachPartition(partition -> {
             List<KeyedValue> expectedRecords = createRecords(partition);
-            long firstToken = Long.MIN_VALUE + ((long) partition << (Long.SIZE - partitionBitCount));
-            RangeSet range = RangeSet.of(new TokenRange(firstToken, firstToken + (-1L >>> partitionBitCount)));
+            RangeSet range = RangeSet.of(new TokenRange(
+                    firstTokens[partition], expectedRecords.getLast().key().getToken()));
             int matchCount = 0;
             Page<KeyedValue> page = null;
             while (page == null || !page.complete()) {
