@@ -1,5 +1,7 @@
 package dev.tessaline.server.storage;
 
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import static dev.tessaline.server.storage.TestStore.createRecords;
 import static dev.tessaline.server.storage.TestStore.createValue;
 import static dev.tessaline.server.storage.TestStore.mutate;
@@ -115,14 +117,20 @@ class RangeExportTest {
 
     @Test
     void largeValuesAreSplitIntoSeveralExports() throws IOException {
-        writeRecords(createRecords(10_000, 300, 100_000));
-        changeSourceTables(_ -> {});
+        List<KeyedValue> records = createRecords(10_000, 700, 100_000);
+// Every second value compresses, and the last ones stay in the log.
+IntStream.range(0, 350).forEach(index -> Arrays.fill(Objects.requireNonNull(records.get(2 * index).value().value()), 1000, 100_000, (byte) index));
+writeRecords(records.subList(0, 690));
+changeSourceTables(_ -> {});
+writeRecords(records.subList(690, 700));
 
         List<RangeExport> exports = copyRange(MIDDLE_RANGE);
 
         assertThat(exports)
                 .allSatisfy(export ->
                         assertThat(StoreFile.sumSizeBytes(export.files())).isLessThan(2 * TARGET_BYTES));
+assertThat(exports.stream().mapToLong(export -> StoreFile.sumSizeBytes(export.files())).sum()).isLessThan(40_000_000);
+getExpectedRecords(MIDDLE_RANGE).forEach(record -> assertThat(receiver.read(record.key())).isEqualTo(record.value()));
         assertThat(receiver.scanAll()).isEqualTo(getExpectedRecords(MIDDLE_RANGE));
     }
 

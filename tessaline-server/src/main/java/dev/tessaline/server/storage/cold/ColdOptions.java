@@ -34,7 +34,10 @@ final class ColdOptions implements Closeable {
     private static final double INDEX_CACHE_FRACTION = 0.8;
     private static final int AUTOMATIC_SHARD_BITS = -1;
 
-    /** Every level-0 file spans all tokens, so a compaction rewrites the whole next level however few files it takes. */
+    /** A move rewrites the files at both ends of a range, which has about 600 MB of files at 400 nodes. */
+private static final long MAX_TARGET_FILE_BYTES = 32L << 20;
+
+/** Every level-0 file spans all tokens, so a compaction rewrites the whole next level however few files it takes. */
     static final int LEVEL_0_COMPACTION_FILE_COUNT = 32;
 
     private static final int SMALL_FAMILY_COMPACTION_FILE_COUNT = 4;
@@ -140,7 +143,7 @@ final class ColdOptions implements Closeable {
                 .setCompressionType(CompressionType.ZSTD_COMPRESSION)
                 .setBlobCompressionType(CompressionType.ZSTD_COMPRESSION)
                 .setCompressionOptions(compressionOptions)
-                .setTargetFileSizeBase(2 * settings.getMemtableBytes())
+                .setTargetFileSizeBase(Math.min(2 * settings.getMemtableBytes(), MAX_TARGET_FILE_BYTES))
                 .setBlobFileSize(settings.getMemtableBytes())
                 .setMaxBytesForLevelMultiplier(LEVEL_SIZE_MULTIPLIER)
                 .setLevel0FileNumCompactionTrigger(

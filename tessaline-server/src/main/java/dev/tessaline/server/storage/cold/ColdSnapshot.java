@@ -84,10 +84,14 @@ public final class ColdSnapshot implements AutoCloseable {
         } else if (storedLength.isPresent()) {
             byte[] largeRow = getRowBuffer(headerBytes + length);
             int rowLength = rocks.get(family, options, rowKey, largeRow);
-            if (rowLength != headerBytes + length) {
-                throw createMissingValueError(key);
-            }
-            record.setRecord(RowCodec.decodeValue(key, largeRow, rowLength));
+            if (rowLength < headerBytes || rowLength > headerBytes + length) {
+throw createMissingValueError(key);
+}
+VersionedValue value = decodeLargeValue(key, largeRow, rowLength);
+if (value.getValueLength() != length) {
+throw createMissingValueError(key);
+}
+record.setRecord(value);
         } else {
             record.setRecord(decodeLargeValue(key, rocks.get(family, options, rowKey)));
         }
@@ -113,8 +117,20 @@ public final class ColdSnapshot implements AutoCloseable {
         if (largeRow == null) {
             throw createMissingValueError(key);
         }
-        return RowCodec.decodeValue(key, largeRow);
-    }
+        return decodeLargeValue(key, largeRow, largeRow.length);
+}
+
+private static VersionedValue decodeLargeValue(Key key, byte[] largeRow, int rowLength) throws RocksDBException {
+if (!RowCodec.isCompressed(largeRow)) {
+return RowCodec.decodeValue(key, largeRow, rowLength);
+}
+byte[] value = ValueCompression.decompressValue(largeRow, rowLength);
+if (value == null) {
+throw createMissingValueError(key);
+}
+RecordHeader header = RowCodec.decodeHeader(key, largeRow);
+return new VersionedValue(header.version(), value, header.expiresAtMillis(), header.extension());
+}
 
     /** Returns an iterator at the first row of {@code range} that follows {@code afterKey}. */
     RangeIterator openIterator(ColdFamily family, TokenRange range, @Nullable Key afterKey) {

@@ -1,5 +1,7 @@
 package dev.tessaline.server.storage.cold;
 
+import java.util.function.BooleanSupplier;
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
@@ -41,7 +43,11 @@ public final class ColdStore implements Closeable {
     private static final int MIN_FREE_PER_UNCOMPRESSED_BYTE = 8;
     private static final byte[] CHECKPOINT_KEY = {};
     private final Path directory;
-    private final ColdOptions coldOptions;
+    
+/** Whether {@link ValueCompression} applies. A clone leaves the compression to its parallel flushes. */
+private final BooleanSupplier compressesValues;
+
+private final ColdOptions coldOptions;
     private final RecordCache cache;
     private final ColdReader reader;
     private final TokenFilter tokenFilter;
@@ -62,16 +68,15 @@ public final class ColdStore implements Closeable {
     private long erasurePosition;
 
     public ColdStore(DataDirectory directory, StorageSettings settings) throws IOException {
-        this(directory.getTablesDirectory(), directory::checkNotReplaced, settings, false);
+        this(directory.getTablesDirectory(), directory::checkNotReplaced, () -> directory.hasFormat(FeatureLevel.LEVEL_5), settings, false);
     }
 
     /** Opens tables that belong to no data directory. */
     public ColdStore(Path directory, StorageSettings settings) throws IOException {
-        this(directory, () -> {}, settings, false);
+        this(directory, () -> {}, () -> false, settings, false);
     }
 
-    private ColdStore(Path directory, DiskSpace.Action pathCheck, StorageSettings settings, boolean clone)
-            throws IOException {
+    private ColdStore(Path directory, DiskSpace.Action pathCheck, BooleanSupplier compressesValues, StorageSettings settings, boolean clone) throws IOException { this.compressesValues = compressesValues;
         this.directory = directory;
         try (var resources = new ResourceScope()) {
             coldOptions = resources.add(new ColdOptions(settings, clone));
@@ -104,7 +109,7 @@ public final class ColdStore implements Closeable {
      */
     public static ColdStore openClone(Path directory, StorageSettings settings) throws IOException {
         try (var resources = new ResourceScope()) {
-            ColdStore clone = resources.add(new ColdStore(directory, () -> {}, settings, true));
+            ColdStore clone = resources.add(new ColdStore(directory, () -> {}, () -> false, settings, true));
             clone.getPacer().setUnlimited(true);
             clone.loadCheckpoint();
             resources.release();
@@ -169,8 +174,8 @@ public final class ColdStore implements Closeable {
      */
     public TableFiles createTableFiles(Path pathPrefix, boolean directIo, long freeBytes) {
         boolean smallDisk = freeBytes < MIN_FREE_PER_UNCOMPRESSED_BYTE * coldOptions.getUpperLevelsBytes();
-        return new TableFiles(
-                pathPrefix, family -> coldOptions.createFileOptions(family, smallDisk || tuner.isLarge()), directIo);
+        boolean compressed = smallDisk || tuner.isLarge();
+return new TableFiles(pathPrefix, coldOptions, compressed, compressed && compressesValues.getAsBoolean(), directIo);
     }
 
     public RangeSet getUncompactedRanges() {
@@ -260,7 +265,7 @@ public final class ColdStore implements Closeable {
         database.write((rocks, families) -> {
             try (var batch = new WriteBatch();
                     WriteOptions options = new WriteOptions().setDisableWAL(true)) {
-                new RowBatch(rocks, families, batch, versions, tokenFilter, promiseFilter).addChanges(changes);
+                new RowBatch(rocks, families, batch, versions, tokenFilter, promiseFilter, compressesValues.getAsBoolean()).addChanges(changes);
                 byte[] row = new CheckpointRow(
                                 checkpoint,
                                 versions.getMaxTimestampMicros(),
@@ -357,17 +362,9 @@ public final class ColdStore implements Closeable {
         return new ExportedRows(database, coldOptions, versions, range, targetBytes, pathPrefix);
     }
 
-    /** Returns the approximate size of the files of {@code range}, whose records are assumed to be like all others. For any thread. */
-    public long estimateFileBytes(TokenRange range) throws IOException {
-        return database.read((rocks, _) -> {
-            try (var lowerBound = new Slice(RowCodec.encodeLowerBound(range, null));
-                    var upperBound = new Slice(RowCodec.encodeUpperBound(range))) {
-                double rowBytes = rocks.getApproximateSizes(
-                                List.of(new Range(lowerBound, upperBound)), SizeApproximationFlag.INCLUDE_FILES)[0];
-                return (long)
-                        (rowBytes * getFileBytes() / Math.max(1, rocks.getLongProperty("rocksdb.live-sst-files-size")));
-            }
-        });
+/** Returns the approximate size of the files of {@code range}. For any thread. */
+public long estimateFileBytes(TokenRange range) throws IOException {
+return database.read((rocks, families) -> RangeSize.estimateSize(rocks, families, range)).getTotalBytes();
     }
 
     private void ingestRows(

@@ -29,7 +29,8 @@ import org.rocksdb.SstFileReader;
  * the other families, the live rows go to one file.
  */
 public final class ExportedRows implements Closeable {
-    private static final int KEYS_PER_CHECK = 32;
+    private static final int KEYS_PER_SIZE_CHECK = 32;
+private static final int KEYS_PER_CANCELLATION_CHECK = 4096;
 
     private final RocksDatabase database;
     private final ColdOptions options;
@@ -66,7 +67,7 @@ public final class ExportedRows implements Closeable {
         this.targetBytes = targetBytes;
         this.pathPrefix = pathPrefix;
         versions.addVersions(storeVersions);
-        layers = database.read((rocks, _) -> TableLayers.linkFiles(rocks, range, targetBytes, pathPrefix));
+        layers = database.read((rocks, families) -> TableLayers.linkFiles(rocks, families, range, targetBytes, pathPrefix));
         snapshot = database.read(ColdSnapshot::new);
     }
 
@@ -113,7 +114,7 @@ public final class ExportedRows implements Closeable {
                     ? null
                     : resources.add(new OverlayWriter(options, Path.of(pathPrefix + "-overlay")));
             files = resources.add(
-                    new TableFiles(pathPrefix, family -> options.createFileOptions(family, true), directIo));
+                    new TableFiles(pathPrefix, options, true, true, directIo));
         }
 
         void openCursors() throws RocksDBException, IOException {
@@ -149,10 +150,10 @@ public final class ExportedRows implements Closeable {
                     addRecord(rowKey, loggedKeys.takeRecord());
                     loggedKey = encodeKey(loggedKeys.peekKey());
                 }
-                if (keyCount % KEYS_PER_CHECK == 0 && overlay == null && files.getSizeBytes() >= targetBytes) {
+                if (keyCount % KEYS_PER_SIZE_CHECK == 0 && overlay == null && files.getSizeBytes() >= targetBytes) {
                     lastToken = RowCodec.decodeToken(rowKey);
                 }
-                if (keyCount % (KEYS_PER_CHECK * KEYS_PER_CHECK * KEYS_PER_CHECK) == 0) {
+                if (keyCount % KEYS_PER_CANCELLATION_CHECK == 0) {
                     cancellationCheck.run();
                 }
             }

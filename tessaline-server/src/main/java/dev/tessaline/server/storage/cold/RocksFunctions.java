@@ -42,7 +42,7 @@ final class RocksFunctions {
         }
     }
 
-    private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
+    static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
         return Linker.nativeLinker().downcallHandle(SymbolLookup.loaderLookup().findOrThrow(name), descriptor);
     }
 }

@@ -55,7 +55,8 @@ final class StreamedValueCompactor {
         long otherRowCount = 0;
         for (Map.Entry<String, TableProperties> entry : propertiesByPath.entrySet()) {
             long rowCount = entry.getValue().getNumEntries();
-            if (RowCodec.isLarge((int) (entry.getValue().getRawValueSize() / Math.max(1, rowCount)))) {
+            // A reference to a blob is shorter than the header of a row.
+if (entry.getValue().getRawValueSize() > RowCodec.FIXED_HEADER_BYTES * rowCount) {
                 names.add(Path.of(entry.getKey()).getFileName());
                 streamedRowCount += rowCount;
             } else {

@@ -31,17 +31,20 @@ public final class TableFiles implements Closeable {
             List.of(ColdFamily.CHECKPOINT, ColdFamily.LARGE_VALUES, ColdFamily.RECORDS, ColdFamily.PURGE_CANDIDATES);
 
     private final Path pathPrefix;
-    private final Function<ColdFamily, Options> optionsFactory;
+    private final ColdOptions coldOptions;
+private final boolean compressesBlocks;
+private final boolean compressesValues;
     private final boolean directIo;
     private final Map<ColdFamily, SstFileWriter> writers = new EnumMap<>(ColdFamily.class);
     private final ResourceScope resources = new ResourceScope();
     private final VersionSummary versions = new VersionSummary();
     private @Nullable TokenRange promiseRange;
 
-    TableFiles(Path pathPrefix, Function<ColdFamily, Options> optionsFactory, boolean directIo) {
+    /** With {@code compressesValues}, {@link ValueCompression} applies to large values instead of the compression of blocks. */
+TableFiles(Path pathPrefix, ColdOptions coldOptions, boolean compressesBlocks, boolean compressesValues, boolean directIo) {
         this.directIo = directIo;
         this.pathPrefix = pathPrefix;
-        this.optionsFactory = optionsFactory;
+        this.coldOptions = coldOptions; this.compressesBlocks = compressesBlocks; this.compressesValues = compressesValues;
     }
 
     public void addRecord(KeyedValue record) throws RocksDBException {
@@ -56,8 +59,9 @@ public final class TableFiles implements Closeable {
 
     /** Adds an encoded row, which {@link #getVersions} does not cover. */
     void addRow(ColdFamily family, byte[] rowKey, byte[] row) throws RocksDBException {
-        getWriter(family).put(rowKey, row);
-    }
+        getWriter(family).put(rowKey, hasCompressedValues(family) ? ValueCompression.compressRow(row) : row); }
+
+private boolean hasCompressedValues(ColdFamily family) { return compressesValues && family == ColdFamily.LARGE_VALUES; }
 
     /** Returns the bytes that have been written, which lag those of the rows by a block. */
     long getSizeBytes() throws RocksDBException {
@@ -112,7 +116,7 @@ public final class TableFiles implements Closeable {
     private SstFileWriter getWriter(ColdFamily family) throws RocksDBException {
         SstFileWriter writer = writers.get(family);
         if (writer == null) {
-            Options options = addResource(optionsFactory.apply(family));
+            Options options = addResource(coldOptions.createFileOptions(family, compressesBlocks && !hasCompressedValues(family)));
             EnvOptions fileOptions =
                     addResource(new EnvOptions()).setUseDirectWrites(directIo).setBytesPerSync(options.bytesPerSync());
             writer = addResource(new SstFileWriter(fileOptions, options));

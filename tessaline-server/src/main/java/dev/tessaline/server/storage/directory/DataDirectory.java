@@ -126,9 +126,11 @@ public final class DataDirectory implements Closeable {
         }
     }
 
-    /** Returns whether the format allows the frames of the log to state different capacities. */
+    public boolean hasFormat(FeatureLevel level) { return formatIndex >= level.getNumber(); }
+
+/** Returns whether the format allows the frames of the log to state different capacities. */
     public boolean hasResizableLog() {
-        return formatIndex >= FeatureLevel.LEVEL_3.getNumber();
+        return hasFormat(FeatureLevel.LEVEL_3);
     }
 
     /** Returns whether the format allows the tail of the log to skip the previous lap. */

@@ -22,13 +22,16 @@ import org.rocksdb.RocksDBException;
  * </pre>
  *
  * If the value is separate, the row may have its length (4) instead, which earlier releases ignore. Since data format
- * 6, a flag announces the {@link RecordExtension}, which starts with its length (2).
+ * 6, a flag announces the {@link RecordExtension}, which starts with its length (2). Another one marks a
+ * separate value as compressed: it is then stored as its length (4) and a Zstandard frame.
  */
 public final class RowCodec {
-    private static final int FIXED_HEADER_BYTES = 25;
+    public static final int FIXED_HEADER_BYTES = 25;
+
     private static final byte TOMBSTONE_FLAG = 1;
     private static final byte LARGE_FLAG = 2;
     private static final byte EXTENSION_FLAG = 4;
+private static final byte COMPRESSED_FLAG = 8;
     private static final int EXTENSION_OFFSET = FIXED_HEADER_BYTES + Short.BYTES;
     private static final byte[] NO_BYTES = {};
     private static final int MIN_LARGE_VALUE_BYTES = 4096;
@@ -101,7 +104,11 @@ public final class RowCodec {
         return (row[0] & LARGE_FLAG) != 0;
     }
 
-    public static boolean hasExtension(byte[] row) {
+    public static boolean isCompressed(byte[] row) { return (row[0] & COMPRESSED_FLAG) != 0; }
+
+public static void markCompressed(byte[] row) { row[0] |= COMPRESSED_FLAG; }
+
+public static boolean hasExtension(byte[] row) {
         return (row[0] & EXTENSION_FLAG) != 0;
     }
 
