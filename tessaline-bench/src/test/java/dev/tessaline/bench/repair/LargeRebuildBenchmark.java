@@ -2,22 +2,12 @@ package dev.tessaline.bench.repair;
 
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeProcess;
-import dev.tessaline.bench.load.TableDataset;
 import dev.tessaline.bench.load.Workload;
-import dev.tessaline.server.storage.cold.ColdStore;
-import dev.tessaline.server.storage.cold.RocksDatabase;
-import dev.tessaline.server.storage.directory.Directories;
-import dev.tessaline.server.storage.memory.StorageSettings;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 
 /**
  * {@code bench rebuild} with {@link TableOptions}. It needs the server's classes, so it is no
@@ -44,6 +34,7 @@ final class LargeRebuildBenchmark extends RebuildCommand {
 
     @Override
     double estimateDataBytes(Workload clients, Predicate<byte[]> keyFilter) {
-        return super.estimateDataBytes(clients, keyFilter) + super.estimateDataBytes(tables.createWorkload(clients), keyFilter);
+        return super.estimateDataBytes(clients, keyFilter)
+                + super.estimateDataBytes(tables.createWorkload(clients), keyFilter);
     }
 }

@@ -30,8 +30,7 @@ final class TableOptions {
     void writeTables(LocalCluster nodes, Workload clients) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         dataset = new TableDataset(createWorkload(clients));
-        // Without saved cursors, the nodes would compare all keys after their restart.
-        RepairBenchmark.waitUntilRepaired(nodes);
+        RebuildCommand.waitForSavedCursors(nodes);
         for (NodeProcess node : nodes.getNodes()) {
             node.terminate();
         }

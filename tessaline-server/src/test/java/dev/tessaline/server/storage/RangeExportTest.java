@@ -1,7 +1,5 @@
 package dev.tessaline.server.storage;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
 import static dev.tessaline.server.storage.TestStore.createRecords;
 import static dev.tessaline.server.storage.TestStore.createValue;
 import static dev.tessaline.server.storage.TestStore.mutate;
@@ -26,6 +24,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -35,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -118,19 +118,25 @@ class RangeExportTest {
     @Test
     void largeValuesAreSplitIntoSeveralExports() throws IOException {
         List<KeyedValue> records = createRecords(10_000, 700, 100_000);
-// Every second value compresses, and the last ones stay in the log.
-IntStream.range(0, 350).forEach(index -> Arrays.fill(Objects.requireNonNull(records.get(2 * index).value().value()), 1000, 100_000, (byte) index));
-writeRecords(records.subList(0, 690));
-changeSourceTables(_ -> {});
-writeRecords(records.subList(690, 700));
+        // Every second value compresses, and the last ones stay in the log.
+        IntStream.range(0, 350)
+                .forEach(index -> Arrays.fill(
+                        Objects.requireNonNull(records.get(2 * index).value().value()), 1000, 100_000, (byte) index));
+        writeRecords(records.subList(0, 690));
+        changeSourceTables(_ -> {});
+        writeRecords(records.subList(690, 700));
 
         List<RangeExport> exports = copyRange(MIDDLE_RANGE);
 
         assertThat(exports)
                 .allSatisfy(export ->
                         assertThat(StoreFile.sumSizeBytes(export.files())).isLessThan(2 * TARGET_BYTES));
-assertThat(exports.stream().mapToLong(export -> StoreFile.sumSizeBytes(export.files())).sum()).isLessThan(40_000_000);
-getExpectedRecords(MIDDLE_RANGE).forEach(record -> assertThat(receiver.read(record.key())).isEqualTo(record.value()));
+        assertThat(exports.stream()
+                        .mapToLong(export -> StoreFile.sumSizeBytes(export.files()))
+                        .sum())
+                .isLessThan(40_000_000);
+        getExpectedRecords(MIDDLE_RANGE)
+                .forEach(record -> assertThat(receiver.read(record.key())).isEqualTo(record.value()));
         assertThat(receiver.scanAll()).isEqualTo(getExpectedRecords(MIDDLE_RANGE));
     }
 

@@ -68,8 +68,11 @@ public record RangeExporter(StoreSnapshot snapshot) {
                                 snapshot.exportDirectory().resolve(getNamePrefix(id)))));
                 loggedKeys.addKeys(run, rows.get().getRange());
             });
-            ExportedRows.Result result =
-                    rows.get().writeFiles(loggedKeys, snapshot.io().directIo(), () -> { cancellationCheck.run(); snapshot.checkFreeSpace(); });
+            ExportedRows.Result result = rows.get()
+                    .writeFiles(loggedKeys, snapshot.io().directIo(), () -> {
+                        cancellationCheck.run();
+                        snapshot.checkFreeSpace();
+                    });
             List<StoreFile> files = StoreSnapshot.describeFiles(result.files());
             if (files.size() < result.files().size()) {
                 throw new IOException("a file of export %s was deleted".formatted(getNamePrefix(id)));

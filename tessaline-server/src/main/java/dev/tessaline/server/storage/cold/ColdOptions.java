@@ -35,9 +35,9 @@ final class ColdOptions implements Closeable {
     private static final int AUTOMATIC_SHARD_BITS = -1;
 
     /** A move rewrites the files at both ends of a range, which has about 600 MB of files at 400 nodes. */
-private static final long MAX_TARGET_FILE_BYTES = 32L << 20;
+    private static final long MAX_TARGET_FILE_BYTES = 32L << 20;
 
-/** Every level-0 file spans all tokens, so a compaction rewrites the whole next level however few files it takes. */
+    /** Every level-0 file spans all tokens, so a compaction rewrites the whole next level however few files it takes. */
     static final int LEVEL_0_COMPACTION_FILE_COUNT = 32;
 
     private static final int SMALL_FAMILY_COMPACTION_FILE_COUNT = 4;

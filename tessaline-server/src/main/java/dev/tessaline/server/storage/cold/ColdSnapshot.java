@@ -85,13 +85,13 @@ public final class ColdSnapshot implements AutoCloseable {
             byte[] largeRow = getRowBuffer(headerBytes + length);
             int rowLength = rocks.get(family, options, rowKey, largeRow);
             if (rowLength < headerBytes || rowLength > headerBytes + length) {
-throw createMissingValueError(key);
-}
-VersionedValue value = decodeLargeValue(key, largeRow, rowLength);
-if (value.getValueLength() != length) {
-throw createMissingValueError(key);
-}
-record.setRecord(value);
+                throw createMissingValueError(key);
+            }
+            VersionedValue value = decodeLargeValue(key, largeRow, rowLength);
+            if (value.getValueLength() != length) {
+                throw createMissingValueError(key);
+            }
+            record.setRecord(value);
         } else {
             record.setRecord(decodeLargeValue(key, rocks.get(family, options, rowKey)));
         }
@@ -118,19 +118,19 @@ record.setRecord(value);
             throw createMissingValueError(key);
         }
         return decodeLargeValue(key, largeRow, largeRow.length);
-}
+    }
 
-private static VersionedValue decodeLargeValue(Key key, byte[] largeRow, int rowLength) throws RocksDBException {
-if (!RowCodec.isCompressed(largeRow)) {
-return RowCodec.decodeValue(key, largeRow, rowLength);
-}
-byte[] value = ValueCompression.decompressValue(largeRow, rowLength);
-if (value == null) {
-throw createMissingValueError(key);
-}
-RecordHeader header = RowCodec.decodeHeader(key, largeRow);
-return new VersionedValue(header.version(), value, header.expiresAtMillis(), header.extension());
-}
+    private static VersionedValue decodeLargeValue(Key key, byte[] largeRow, int rowLength) throws RocksDBException {
+        if (!RowCodec.isCompressed(largeRow)) {
+            return RowCodec.decodeValue(key, largeRow, rowLength);
+        }
+        byte[] value = ValueCompression.decompressValue(largeRow, rowLength);
+        if (value == null) {
+            throw createMissingValueError(key);
+        }
+        RecordHeader header = RowCodec.decodeHeader(key, largeRow);
+        return new VersionedValue(header.version(), value, header.expiresAtMillis(), header.extension());
+    }
 
     /** Returns an iterator at the first row of {@code range} that follows {@code afterKey}. */
     RangeIterator openIterator(ColdFamily family, TokenRange range, @Nullable Key afterKey) {

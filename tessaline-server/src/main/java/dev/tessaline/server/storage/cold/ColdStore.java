@@ -1,6 +1,5 @@
 package dev.tessaline.server.storage.cold;
 
-import java.util.function.BooleanSupplier;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
@@ -23,15 +22,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.SizeApproximationFlag;
-import org.rocksdb.Slice;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -43,11 +40,11 @@ public final class ColdStore implements Closeable {
     private static final int MIN_FREE_PER_UNCOMPRESSED_BYTE = 8;
     private static final byte[] CHECKPOINT_KEY = {};
     private final Path directory;
-    
-/** Whether {@link ValueCompression} applies. A clone leaves the compression to its parallel flushes. */
-private final BooleanSupplier compressesValues;
 
-private final ColdOptions coldOptions;
+    /** Whether {@link ValueCompression} applies. A clone leaves the compression to its parallel flushes. */
+    private final BooleanSupplier compressesValues;
+
+    private final ColdOptions coldOptions;
     private final RecordCache cache;
     private final ColdReader reader;
     private final TokenFilter tokenFilter;
@@ -68,7 +65,12 @@ private final ColdOptions coldOptions;
     private long erasurePosition;
 
     public ColdStore(DataDirectory directory, StorageSettings settings) throws IOException {
-        this(directory.getTablesDirectory(), directory::checkNotReplaced, () -> directory.hasFormat(FeatureLevel.LEVEL_5), settings, false);
+        this(
+                directory.getTablesDirectory(),
+                directory::checkNotReplaced,
+                () -> directory.hasFormat(FeatureLevel.LEVEL_5),
+                settings,
+                false);
     }
 
     /** Opens tables that belong to no data directory. */
@@ -76,7 +78,14 @@ private final ColdOptions coldOptions;
         this(directory, () -> {}, () -> false, settings, false);
     }
 
-    private ColdStore(Path directory, DiskSpace.Action pathCheck, BooleanSupplier compressesValues, StorageSettings settings, boolean clone) throws IOException { this.compressesValues = compressesValues;
+    private ColdStore(
+            Path directory,
+            DiskSpace.Action pathCheck,
+            BooleanSupplier compressesValues,
+            StorageSettings settings,
+            boolean clone)
+            throws IOException {
+        this.compressesValues = compressesValues;
         this.directory = directory;
         try (var resources = new ResourceScope()) {
             coldOptions = resources.add(new ColdOptions(settings, clone));
@@ -175,7 +184,8 @@ private final ColdOptions coldOptions;
     public TableFiles createTableFiles(Path pathPrefix, boolean directIo, long freeBytes) {
         boolean smallDisk = freeBytes < MIN_FREE_PER_UNCOMPRESSED_BYTE * coldOptions.getUpperLevelsBytes();
         boolean compressed = smallDisk || tuner.isLarge();
-return new TableFiles(pathPrefix, coldOptions, compressed, compressed && compressesValues.getAsBoolean(), directIo);
+        return new TableFiles(
+                pathPrefix, coldOptions, compressed, compressed && compressesValues.getAsBoolean(), directIo);
     }
 
     public RangeSet getUncompactedRanges() {
@@ -265,7 +275,15 @@ return new TableFiles(pathPrefix, coldOptions, compressed, compressed && compres
         database.write((rocks, families) -> {
             try (var batch = new WriteBatch();
                     WriteOptions options = new WriteOptions().setDisableWAL(true)) {
-                new RowBatch(rocks, families, batch, versions, tokenFilter, promiseFilter, compressesValues.getAsBoolean()).addChanges(changes);
+                new RowBatch(
+                                rocks,
+                                families,
+                                batch,
+                                versions,
+                                tokenFilter,
+                                promiseFilter,
+                                compressesValues.getAsBoolean())
+                        .addChanges(changes);
                 byte[] row = new CheckpointRow(
                                 checkpoint,
                                 versions.getMaxTimestampMicros(),
@@ -362,9 +380,10 @@ return new TableFiles(pathPrefix, coldOptions, compressed, compressed && compres
         return new ExportedRows(database, coldOptions, versions, range, targetBytes, pathPrefix);
     }
 
-/** Returns the approximate size of the files of {@code range}. For any thread. */
-public long estimateFileBytes(TokenRange range) throws IOException {
-return database.read((rocks, families) -> RangeSize.estimateSize(rocks, families, range)).getTotalBytes();
+    /** Returns the approximate size of the files of {@code range}. For any thread. */
+    public long estimateFileBytes(TokenRange range) throws IOException {
+        return database.read((rocks, families) -> RangeSize.estimateSize(rocks, families, range))
+                .getTotalBytes();
     }
 
     private void ingestRows(

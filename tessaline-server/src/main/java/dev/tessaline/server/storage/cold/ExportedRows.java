@@ -30,7 +30,7 @@ import org.rocksdb.SstFileReader;
  */
 public final class ExportedRows implements Closeable {
     private static final int KEYS_PER_SIZE_CHECK = 32;
-private static final int KEYS_PER_CANCELLATION_CHECK = 4096;
+    private static final int KEYS_PER_CANCELLATION_CHECK = 4096;
 
     private final RocksDatabase database;
     private final ColdOptions options;
@@ -67,7 +67,8 @@ private static final int KEYS_PER_CANCELLATION_CHECK = 4096;
         this.targetBytes = targetBytes;
         this.pathPrefix = pathPrefix;
         versions.addVersions(storeVersions);
-        layers = database.read((rocks, families) -> TableLayers.linkFiles(rocks, families, range, targetBytes, pathPrefix));
+        layers = database.read(
+                (rocks, families) -> TableLayers.linkFiles(rocks, families, range, targetBytes, pathPrefix));
         snapshot = database.read(ColdSnapshot::new);
     }
 
@@ -113,8 +114,7 @@ private static final int KEYS_PER_CANCELLATION_CHECK = 4096;
             overlay = layers.baseFiles().isEmpty()
                     ? null
                     : resources.add(new OverlayWriter(options, Path.of(pathPrefix + "-overlay")));
-            files = resources.add(
-                    new TableFiles(pathPrefix, options, true, true, directIo));
+            files = resources.add(new TableFiles(pathPrefix, options, true, true, directIo));
         }
 
         void openCursors() throws RocksDBException, IOException {

@@ -18,7 +18,8 @@ record RowBatch(
         WriteBatch batch,
         VersionSummary versions,
         TokenFilter tokenFilter,
-        TokenFilter promiseFilter, boolean compressesValues) {
+        TokenFilter promiseFilter,
+        boolean compressesValues) {
     private static final List<ColdFamily> SIDE_FAMILIES = List.of(ColdFamily.PURGE_CANDIDATES, ColdFamily.LARGE_VALUES);
 
     void addChanges(List<LogChange> changes) throws RocksDBException {
@@ -48,7 +49,14 @@ record RowBatch(
         }
         if (value != null) {
             versions.addRecord(value);
-            RowCodec.encodeRows(value, (family, row) -> batch.put(family.getHandle(families), rowKey, compressesValues && family == ColdFamily.LARGE_VALUES ? ValueCompression.compressRow(row) : row));
+            RowCodec.encodeRows(
+                    value,
+                    (family, row) -> batch.put(
+                            family.getHandle(families),
+                            rowKey,
+                            compressesValues && family == ColdFamily.LARGE_VALUES
+                                    ? ValueCompression.compressRow(row)
+                                    : row));
         } else if (mayHaveRows) {
             batch.delete(rowKey);
         }

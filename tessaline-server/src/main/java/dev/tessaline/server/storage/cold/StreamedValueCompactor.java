@@ -56,7 +56,7 @@ final class StreamedValueCompactor {
         for (Map.Entry<String, TableProperties> entry : propertiesByPath.entrySet()) {
             long rowCount = entry.getValue().getNumEntries();
             // A reference to a blob is shorter than the header of a row.
-if (entry.getValue().getRawValueSize() > RowCodec.FIXED_HEADER_BYTES * rowCount) {
+            if (entry.getValue().getRawValueSize() > RowCodec.FIXED_HEADER_BYTES * rowCount) {
                 names.add(Path.of(entry.getKey()).getFileName());
                 streamedRowCount += rowCount;
             } else {

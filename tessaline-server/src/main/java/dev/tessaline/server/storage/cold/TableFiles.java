@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.Options;
@@ -32,8 +31,8 @@ public final class TableFiles implements Closeable {
 
     private final Path pathPrefix;
     private final ColdOptions coldOptions;
-private final boolean compressesBlocks;
-private final boolean compressesValues;
+    private final boolean compressesBlocks;
+    private final boolean compressesValues;
     private final boolean directIo;
     private final Map<ColdFamily, SstFileWriter> writers = new EnumMap<>(ColdFamily.class);
     private final ResourceScope resources = new ResourceScope();
@@ -41,10 +40,17 @@ private final boolean compressesValues;
     private @Nullable TokenRange promiseRange;
 
     /** With {@code compressesValues}, {@link ValueCompression} applies to large values instead of the compression of blocks. */
-TableFiles(Path pathPrefix, ColdOptions coldOptions, boolean compressesBlocks, boolean compressesValues, boolean directIo) {
+    TableFiles(
+            Path pathPrefix,
+            ColdOptions coldOptions,
+            boolean compressesBlocks,
+            boolean compressesValues,
+            boolean directIo) {
         this.directIo = directIo;
         this.pathPrefix = pathPrefix;
-        this.coldOptions = coldOptions; this.compressesBlocks = compressesBlocks; this.compressesValues = compressesValues;
+        this.coldOptions = coldOptions;
+        this.compressesBlocks = compressesBlocks;
+        this.compressesValues = compressesValues;
     }
 
     public void addRecord(KeyedValue record) throws RocksDBException {
@@ -59,9 +65,12 @@ TableFiles(Path pathPrefix, ColdOptions coldOptions, boolean compressesBlocks, b
 
     /** Adds an encoded row, which {@link #getVersions} does not cover. */
     void addRow(ColdFamily family, byte[] rowKey, byte[] row) throws RocksDBException {
-        getWriter(family).put(rowKey, hasCompressedValues(family) ? ValueCompression.compressRow(row) : row); }
+        getWriter(family).put(rowKey, hasCompressedValues(family) ? ValueCompression.compressRow(row) : row);
+    }
 
-private boolean hasCompressedValues(ColdFamily family) { return compressesValues && family == ColdFamily.LARGE_VALUES; }
+    private boolean hasCompressedValues(ColdFamily family) {
+        return compressesValues && family == ColdFamily.LARGE_VALUES;
+    }
 
     /** Returns the bytes that have been written, which lag those of the rows by a block. */
     long getSizeBytes() throws RocksDBException {
@@ -116,7 +125,8 @@ private boolean hasCompressedValues(ColdFamily family) { return compressesValues
     private SstFileWriter getWriter(ColdFamily family) throws RocksDBException {
         SstFileWriter writer = writers.get(family);
         if (writer == null) {
-            Options options = addResource(coldOptions.createFileOptions(family, compressesBlocks && !hasCompressedValues(family)));
+            Options options = addResource(
+                    coldOptions.createFileOptions(family, compressesBlocks && !hasCompressedValues(family)));
             EnvOptions fileOptions =
                     addResource(new EnvOptions()).setUseDirectWrites(directIo).setBytesPerSync(options.bytesPerSync());
             writer = addResource(new SstFileWriter(fileOptions, options));

@@ -1,11 +1,7 @@
 package dev.tessaline.server.storage.cold;
 
-import dev.tessaline.server.storage.format.ColdFamily;
-import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.Range;
-import org.rocksdb.SizeApproximationFlag;
-import org.rocksdb.Slice;
 import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.server.storage.format.ColdFamily;
 import dev.tessaline.server.storage.format.RowCodec;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.LevelMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
@@ -39,12 +36,13 @@ record TableLayers(TokenRange range, List<Path> baseFiles, List<Path> upperFiles
      * Links the files of a prefix of {@code range} whose base files have about {@code targetBytes}. The result has no files if
      * the prefix has no base files, or if a range tombstone, which no {@link LayerCursor} sees, may cover a part of them.
      */
-    static TableLayers linkFiles(RocksDB rocks, List<ColumnFamilyHandle> families, TokenRange range, long targetBytes, Path pathPrefix)
+    static TableLayers linkFiles(
+            RocksDB rocks, List<ColumnFamilyHandle> families, TokenRange range, long targetBytes, Path pathPrefix)
             throws RocksDBException, IOException {
-RangeSize size = RangeSize.estimateSize(rocks, families, range);
-if (size.largeValueBytes() > MAX_LARGE_VALUE_RATIO * size.recordBytes()) {
-    return withoutFiles(range);
-}
+        RangeSize size = RangeSize.estimateSize(rocks, families, range);
+        if (size.largeValueBytes() > MAX_LARGE_VALUE_RATIO * size.recordBytes()) {
+            return withoutFiles(range);
+        }
         rocks.disableFileDeletions();
         try {
             return selectFiles(rocks.getColumnFamilyMetaData().levels(), range, targetBytes, pathPrefix);

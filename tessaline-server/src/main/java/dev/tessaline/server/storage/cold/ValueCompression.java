@@ -1,21 +1,21 @@
 package dev.tessaline.server.storage.cold;
 
-import java.lang.foreign.Arena;
-import java.nio.ByteBuffer;
-import dev.tessaline.server.system.CLibrary;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
-import org.jspecify.annotations.Nullable;
-import java.util.Queue;
-import dev.tessaline.server.storage.format.RowCodec;
-import dev.tessaline.core.store.VersionedValue;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.server.storage.format.RowCodec;
+import dev.tessaline.server.system.CLibrary;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
+import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compresses the value of a row of {@link ColdFamily#LARGE_VALUES} before RocksDB gets it, from data format 6. Blob files cannot
@@ -25,8 +25,10 @@ final class ValueCompression {
     private static final int LEVEL = 1;
     private static final int MAX_IDLE_CONTEXT_COUNT = 4;
 
-    private static final FunctionDescriptor CODEC = FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG);
-    private static final MethodHandle COMPRESS = RocksFunctions.linkFunction("ZSTD_compressCCtx", CODEC.appendArgumentLayouts(JAVA_INT));
+    private static final FunctionDescriptor CODEC =
+            FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG);
+    private static final MethodHandle COMPRESS =
+            RocksFunctions.linkFunction("ZSTD_compressCCtx", CODEC.appendArgumentLayouts(JAVA_INT));
     private static final MethodHandle DECOMPRESS = RocksFunctions.linkFunction("ZSTD_decompressDCtx", CODEC);
     private static final ContextPool COMPRESSION_CONTEXTS = new ContextPool("CCtx");
     private static final ContextPool DECOMPRESSION_CONTEXTS = new ContextPool("DCtx");

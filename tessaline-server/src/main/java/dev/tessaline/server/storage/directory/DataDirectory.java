@@ -126,9 +126,11 @@ public final class DataDirectory implements Closeable {
         }
     }
 
-    public boolean hasFormat(FeatureLevel level) { return formatIndex >= level.getNumber(); }
+    public boolean hasFormat(FeatureLevel level) {
+        return formatIndex >= level.getNumber();
+    }
 
-/** Returns whether the format allows the frames of the log to state different capacities. */
+    /** Returns whether the format allows the frames of the log to state different capacities. */
     public boolean hasResizableLog() {
         return hasFormat(FeatureLevel.LEVEL_3);
     }

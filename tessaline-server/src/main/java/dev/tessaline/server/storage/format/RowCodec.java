@@ -31,7 +31,7 @@ public final class RowCodec {
     private static final byte TOMBSTONE_FLAG = 1;
     private static final byte LARGE_FLAG = 2;
     private static final byte EXTENSION_FLAG = 4;
-private static final byte COMPRESSED_FLAG = 8;
+    private static final byte COMPRESSED_FLAG = 8;
     private static final int EXTENSION_OFFSET = FIXED_HEADER_BYTES + Short.BYTES;
     private static final byte[] NO_BYTES = {};
     private static final int MIN_LARGE_VALUE_BYTES = 4096;
@@ -104,11 +104,15 @@ private static final byte COMPRESSED_FLAG = 8;
         return (row[0] & LARGE_FLAG) != 0;
     }
 
-    public static boolean isCompressed(byte[] row) { return (row[0] & COMPRESSED_FLAG) != 0; }
+    public static boolean isCompressed(byte[] row) {
+        return (row[0] & COMPRESSED_FLAG) != 0;
+    }
 
-public static void markCompressed(byte[] row) { row[0] |= COMPRESSED_FLAG; }
+    public static void markCompressed(byte[] row) {
+        row[0] |= COMPRESSED_FLAG;
+    }
 
-public static boolean hasExtension(byte[] row) {
+    public static boolean hasExtension(byte[] row) {
         return (row[0] & EXTENSION_FLAG) != 0;
     }
 
