@@ -1,5 +1,6 @@
 package dev.tessaline.bench.compare;
 
+import dev.tessaline.bench.load.LatencySummary;
 import dev.tessaline.bench.load.LoadGenerator;
 import dev.tessaline.bench.load.LoadReport;
 import dev.tessaline.bench.load.LoadSettings;
@@ -15,6 +16,7 @@ import dev.tessaline.core.ring.NodeAddress;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.function.LongSupplier;
 
 /** Runs the loads of {@link RateTrialOptions} on one running cluster, and adds their results to a table. */
@@ -130,8 +132,11 @@ final class RateTrial {
         generator.runPhase("recovery", new Pacing.OpenLoop(RECOVERY_FACTOR * peakRate), options.getDuration());
         List<TimelinePoint> points = generator.getTimeline().points();
         boolean recovered = true;
+        var p99Text = new StringJoiner(" ", " (p99 in ms: ", ")");
         for (TimelinePoint point : points) {
             if (point.seconds() > recoveredSeconds) {
+                p99Text.add(
+                        LatencySummary.formatPercentile("%.0f", point.latency().p99Millis()));
                 recovered = point.latency().p99Millis() <= P99_LIMIT_MILLIS;
                 recoveredSeconds = recovered ? recoveredSeconds : point.seconds();
             }
@@ -139,10 +144,11 @@ final class RateTrial {
         table.addCell(
                 "goodput at 3 times the peak, and recovery at 70%",
                 servers.name(),
-                "%.0f%% %s"
+                "%.0f%% %s%s"
                         .formatted(
                                 100 * overload.requestsPerSecond() / peakRate,
-                                recovered ? "%.1f s".formatted(recoveredSeconds - endSeconds) : "not recovered"));
+                                recovered ? "%.1f s".formatted(recoveredSeconds - endSeconds) : "not recovered",
+                                p99Text));
     }
 
     private void runChecked(RespSettings resp, Workload chosenWorkload, LoadSettings load, RunOptions.Script script)

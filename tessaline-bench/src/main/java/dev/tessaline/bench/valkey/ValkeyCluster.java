@@ -84,14 +84,10 @@ public final class ValkeyCluster implements AutoCloseable {
         int firstSlot = shard * KeyTokens.SLOT_COUNT / shardCount;
         int lastSlot = (shard + 1) * KeyTokens.SLOT_COUNT / shardCount - 1;
         waitForReply("OK", primary, "CLUSTER", "ADDSLOTSRANGE", firstSlot, lastSlot);
-        waitForReply(
-                "OK",
-                primary,
-                "CLUSTER",
-                "MEET",
-                primary.host(),
-                primaries.getFirst().port(),
-                primaries.getFirst().getPeerPort());
+        // With the long node timeout, gossip alone can take minutes to introduce all primaries.
+        for (NodeAddress other : primaries.subList(0, shard)) {
+            waitForReply("OK", primary, "CLUSTER", "MEET", other.host(), other.port(), other.getPeerPort());
+        }
         String primaryId = waitForReply("\\p{XDigit}{40}", primary, "CLUSTER", "MYID");
         for (int copy = 1; copy < COPY_COUNT; copy++) {
             NodeAddress replica = startProcess(shard + copy, 1);

@@ -72,7 +72,8 @@ final class QueryRound extends Round {
 
     @Override
     protected long prefetch() {
-        return super.prefetch() + operation.prefetch() + operation.prefetchStore() + records.length;
+        // The first reply never starts a store.
+        return super.prefetch() + operation.prefetch() + (records[0] == null ? 0 : operation.prefetchStore());
     }
 
     @Override
