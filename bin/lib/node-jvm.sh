@@ -93,8 +93,8 @@ add_collector_options() {
   elif [[ ! ${TESSALINE_JAVA_OPTS:-} =~ -XX:\+Use(Parallel|Serial|Shenandoah)GC ]]; then
     # Arrays from 1 MiB then have regions of their own, and are never copied.
     jvm_options+=(-XX:+UseG1GC -XX:G1HeapRegionSize=2m)
-    # A pause copies what is live. Most survivors are pooled objects, which should be copied only once.
-    jvm_options+=(-XX:MaxTenuringThreshold=0 -XX:MaxGCPauseMillis=10)
+    # The running requests must survive one collection, or they would fill the old generation. All else is long-lived.
+    jvm_options+=(-XX:MaxTenuringThreshold=1 -XX:MaxGCPauseMillis=10)
     # A smaller young generation would make the pauses more frequent, but no shorter.
     jvm_options+=(-XX:+UnlockExperimentalVMOptions -XX:G1NewSizePercent=33 -XX:G1MaxNewSizePercent=33)
     # The JVM would warn at each start where the kernel has no huge pages.
