@@ -25,3 +25,29 @@ A pooled object has also left the cache by its next use, whereas allocation is s
 
 The pools, their prefetching and the code that cleared an idle object's references are deleted. What every request still writes is kept young: `YoungArrays` copies three arrays now and then, and
 a batch of requests and the attempts of a replica are allocated. All together measured 0.74 against the previous commit, for 32% more requests per second. At half of the peak, CPU time did not change, since the loops turn savings into smaller batches.
+
+We first expected to gain from rounds in arrays, and from fewer instructions per key. The comparison with the parallel collector, which we ran only to bound the barrier's cost, showed otherwise.
+
+## What it costs
+
+A request allocates about 1.6 KB instead of 0.2, a third of it for its value. So young collections are about seven times as frequent.
+
+- **Survivors were promoted at once,** which had suited the pools. At the peak of a node with the smallest G1 heap, 384 MiB, the running requests then filled the old generation: 13 marking cycles in 160 s,
+  each with a remark of about 20 ms, and young pauses of 7-14 ms on one core. They now survive one collection first. That left only the cycle at the start in 100 s, and pauses of 4-8 ms (one run each).
+- Proxies and small nodes use the serial collector, whose barrier is cheap. They gain only the cache's part, and we did not measure them.
+
+## Tried afterwards, against the new code
+
+| Change | CPU time |
+|---|---|
+| Prefetching allocations 512 bytes ahead instead of 256 | 0.99 |
+| With `prefetchw` instead of `prefetchnta` | 1.00 |
+| The JVM's default inlining limits | 1.12, and still compiling after 70 s |
+
+What remains of a saturated loop is flat: 16% in the kernel, 13% in the misses of index, header and value, 10% in reading a request's objects and value again when its reply arrives, and 15% in parsing and admission.
+
+## The slow recovery from overload
+
+With pools, p99 was still above 10 ms 6 s after an overload in three runs of three. We suspected repair, shed slots and the generator's backlog. The logs showed no change of any share.
+The cause that we found is the pools: an overload fills them with up to 25,000 objects per loop, and **the next young collection copies them all, however much later it comes.**
+With a heap of 2 GiB, that pause took 33, 39 and 48 ms on the three nodes, 5-16 s after the overload. Without pools, the first pauses after it took 3, 8 and 14 ms (one run each, on nodes of one core). ZGC copies concurrently, so 0.6.0 had no such pause.

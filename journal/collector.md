@@ -21,6 +21,7 @@ So G1 raises the median rates by 24% and 11%. An earlier prototype on nodes of 2
 probably matter more than the page size. Parallel is no faster than G1, and its full collections stop everything.
 
 G1's longest pauses were the first two under load, which copy the pools of requests. The launcher promotes survivors at once, and fixes the young generation at a third of the heap. We did not time those options alone.
+The pools were [removed later](allocation.md), and survivors now get one more collection.
 
 ## Large values
 

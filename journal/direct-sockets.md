@@ -37,3 +37,6 @@ The gain with pipelines probably comes from one copy less per frame.
 
 On a loop that serves 128 unpipelined connections, the kernel now takes 61% of the time: 44% in `send` to clients, 7% in `recv`, and 10% in peers' sockets, `epoll` and wake-ups.
 On loopback, a `send` includes the receiver's TCP input. No Java method has more than 1.1%.
+
+With `perf`, on a node of one core, the sends were flat as well: 60% of their time was the loopback's receive path, and waking the client about a tenth. So neither a busy-polling client nor batched system calls would change much.
+A thread that sends from the commit thread's half-idle core could add up to a fifth (estimated). It needs its own rules for order, partial writes and closing, and was not built.

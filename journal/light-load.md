@@ -51,3 +51,8 @@ At an equal median we estimate 65-70 µs. Connections would have to move between
 the pauses that their own loop has seen, so that needs a design of its own. `--data-loops 1` gives this saving to a node that never needs more than a third of its peak.
 
 Four loops on 4 cores did not help at the other end: 1,152 connections got 401,000-425,000 requests/s for 26-27 µs each, against 404,000-435,000 for 22-24 with three.
+
+## Not built: turns in phase
+
+A reply misses the next turn whenever the two loops' turns overlap, which we estimate at a third of all pairs. Loops could instead sleep for 0.8 ms, wake early only for a peer's frame, and so run their turns together.
+A model with the costs above gives a median of 0.95 ms for 8 µs less. That is within the model's error, and it needs a second poll set, and stores that wake nobody.
