@@ -83,13 +83,13 @@ class StorageModelTest {
         runSteps(seed, true);
     }
 
-    /** Between the steps, a few keys are overwritten until the laps are short. */
+    /** Between the steps, one key is overwritten until the laps are short, and then other keys make the tail skip. */
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("getSeeds")
     @Tag("slow")
     void matchesTheModelWithShortLaps(long seed) throws IOException {
         withPromises = true;
-        settings = new StorageSettings(2 * StorageSettings.MIN_MEMORY_BYTES, 0);
+        settings = new StorageSettings(4 * StorageSettings.MIN_MEMORY_BYTES, 0);
         withOverwrites = true;
         runSteps(seed, true);
     }
@@ -124,7 +124,7 @@ class StorageModelTest {
             switch (random.nextInt(40)) {
                 case 0 ->
                     restart(new StorageSettings(
-                            (withOverwrites ? 2 : 1) * StorageSettings.MIN_MEMORY_BYTES + random.nextInt(200_000),
+                            (withOverwrites ? 4 : 1) * StorageSettings.MIN_MEMORY_BYTES + random.nextInt(200_000),
                             settings.shortLapBytes()));
                 case 1 -> restart(settings);
                 case 2, 3, 4 -> crashDuringWrite();
@@ -137,7 +137,7 @@ class StorageModelTest {
                 loadDuringWrites();
             }
             if (withOverwrites && step % 20 == 0) {
-                overwriteOneKey(step);
+                overwriteKeys(step);
             }
         }
         assertThat(store.scanAll()).isEqualTo(model.scan(TokenRange.ALL));
@@ -161,10 +161,17 @@ class StorageModelTest {
         checks.forEach(Runnable::run);
     }
 
-    private void overwriteOneKey(int step) {
-        for (int count = 0; count < 1000; count++) {
-            List<KeyedValue> records = List.of(
-                    new KeyedValue(Key.of("overwritten"), TestStore.createValue(1000L * step + count + 1, 3500)));
+    /** The values are large, because the log would grow for small ones instead of dropping the live entries of the other steps. */
+    private void overwriteKeys(int step) {
+        int writeCount = 2000;
+        int batchSize = 4;
+        int overwriteCount = writeCount - random.nextInt(150, 350);
+        for (int start = 0; start < writeCount; start += batchSize) {
+            List<KeyedValue> records = IntStream.range(start, start + batchSize)
+                    .mapToObj(index -> new KeyedValue(
+                            Key.of("overwritten:" + Math.max(0, index - overwriteCount)),
+                            TestStore.createValue((long) writeCount * step + index + 1, 5000)))
+                    .toList();
             store.writeAll(records);
             model.apply(new Mutation.Merge(records));
         }
