@@ -84,5 +84,5 @@ A replica now ignores the repetition of a pending scan, and drops one that has w
 | Before | 128 | 76 | 256,000 | 2.0 |
 | Now | 356 | 0 | 384,000 | 1.0 |
 
-**Dividing one budget among the waiting scans failed.** On nodes with a CPU each, where the old code had no timeout, it listed 8-40% of the keys in the same time. Pages shrank at the first burst, and each still cost its round trips.
+**Dividing one budget among the waiting scans failed.** On nodes that each shared a CPU with three busy loops, where the old code had no timeout, it listed 7-40% of the keys in the same time. Pages shrank at the first burst, and each still cost its round trips.
 The last row also has a prefetch of the headers, whose cache misses were 40% of a scan's time in storage. We did not time it alone.

@@ -6,10 +6,10 @@ A group of 2-core nodes served 28,000 uniform reads or 20,000 overwrites of smal
 
 ## Roofline
 
-A table read needs one block from the disk, its decompression, and two context switches. In these virtual machines that is about 15 + 15 + 5 µs of CPU time. A request costs about 10 µs besides,
+A table read needs one block from the disk, its decompression, and two context switches. By the profiles, that is about 15 + 15 + 5 µs of CPU time. A request costs about 10 µs besides,
 and a write 18 µs per replica for the log, the checkpoint and the compactions of a small store.
 
-| Request | Table reads | Bound, µs | On 6 cores | 0.6.0 | Now |
+| Request | Table reads | Derived bound, µs | On 6 cores | 0.6.0 | Now |
 |---|---|---|---|---|---|
 | `GET` | 2 | 80 | 75,000/s | 37,600-54,200 | 46,800-65,100 |
 | `SET`, with a query of the tables | 2 | 134 | 45,000/s | 13,300-17,100 | |
