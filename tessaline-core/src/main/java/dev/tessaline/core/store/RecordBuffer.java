@@ -52,6 +52,11 @@ public final class RecordBuffer {
         return key;
     }
 
+    /** Returns the size of the arrays that this buffer keeps for later keys and values. */
+    public int getCapacityBytes() {
+        return key.length + reusedValue.length;
+    }
+
     /** Sets the token from the bytes of the key. */
     public void computeToken() {
         token = KeyTokens.computeToken(key, keyLength);

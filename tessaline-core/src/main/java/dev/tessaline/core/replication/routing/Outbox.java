@@ -149,9 +149,6 @@ public final class Outbox {
                 monitorQueue(queue);
             }
         }
-        if (monitoredQueues.isEmpty()) {
-            backlog.discardSpareCopies();
-        }
     }
 
     private void finishTurn() {

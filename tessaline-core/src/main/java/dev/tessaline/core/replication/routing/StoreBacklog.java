@@ -15,11 +15,14 @@ import org.jspecify.annotations.Nullable;
 final class StoreBacklog {
     private static final long MAX_BYTES = 16 << 20;
 
-    /** Exceeds the stores of one window of batches, at the usual size of values. */
-    private static final int MAX_SPARE_COUNT = 2048;
+    /** Holds the whole backlog of 25,000 stores per second, with values of the usual size. */
+    private static final long MAX_SPARE_BYTES = 8 << 20;
+
+    private static final int OBJECT_BYTES_PER_COPY = 192;
 
     private final ArrayDeque<ReplicaRequest> spareCopies = new ArrayDeque<>();
     private long usedBytes;
+    private long spareBytes;
 
     /**
      * Returns null if there is no room for {@code store}. A queue with {@code queueBytes} of backlog may hold as much as is still
@@ -30,8 +33,12 @@ final class StoreBacklog {
         if (queueBytes >= MAX_BYTES - usedBytes) {
             return null;
         }
-        ReplicaRequest copy =
-                spareCopies.isEmpty() ? new ReplicaRequest(RequestKind.STORE, new RecordBuffer()) : spareCopies.pop();
+        ReplicaRequest copy = spareCopies.poll();
+        if (copy == null) {
+            copy = new ReplicaRequest(RequestKind.STORE, new RecordBuffer());
+        } else {
+            spareBytes -= estimateHeapBytes(copy);
+        }
         copy.copyFrom(store);
         usedBytes += copy.estimateTransferBytes();
         return copy;
@@ -40,13 +47,14 @@ final class StoreBacklog {
     /** The caller must no longer use {@code copy}. */
     void releaseCopy(ReplicaRequest copy) {
         usedBytes -= copy.estimateTransferBytes();
-        if (spareCopies.size() < MAX_SPARE_COUNT) {
+        if (spareBytes + estimateHeapBytes(copy) <= MAX_SPARE_BYTES) {
+            spareBytes += estimateHeapBytes(copy);
             copy.getRecord().setAbsent();
             spareCopies.push(copy);
         }
     }
 
-    void discardSpareCopies() {
-        spareCopies.clear();
+    private static int estimateHeapBytes(ReplicaRequest copy) {
+        return OBJECT_BYTES_PER_COPY + copy.getRecord().getCapacityBytes();
     }
 }
