@@ -25,7 +25,9 @@ import picocli.CommandLine.Option;
 @Command(name = "rebuild", description = "Wipes a node and measures its rebuild, idle and under the fleet workload.")
 public class RebuildCommand extends RepairBenchmark implements Callable<Integer> {
     private static final Duration WARM_UP_DURATION = Duration.ofSeconds(5);
-    private static final Duration CURSOR_SAVE_DELAY = Duration.ofSeconds(3);
+
+    /** A node that stops before it has saved its cursors compares all keys at its next start. */
+    static final Duration CURSOR_SAVE_DELAY = Duration.ofSeconds(5);
 
     @Mixin
     final WorkloadOptions workload = new WorkloadOptions(Workload.createFleet(300_000));
@@ -82,19 +84,13 @@ public class RebuildCommand extends RepairBenchmark implements Callable<Integer>
                 if (rate > 0) {
                     generator.stopLoad("rebuild");
                 }
-                waitForSavedCursors(nodes);
+                Thread.sleep(CURSOR_SAVE_DELAY);
                 node.kill();
                 verifyStoppedNode(node);
             }
         }
         node.start();
         nodes.waitUntilSettled(TIMEOUT);
-    }
-
-    /** A node that stops without its peers' cursors compares all keys at its next start. */
-    static void waitForSavedCursors(LocalCluster nodes) throws IOException, InterruptedException {
-        waitUntilRepaired(nodes);
-        Thread.sleep(CURSOR_SAVE_DELAY);
     }
 
     private static void measureRebuild(LocalCluster nodes, NodeProcess node, double dataBytes, String name)

@@ -30,7 +30,8 @@ final class TableOptions {
     void writeTables(LocalCluster nodes, Workload clients) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         dataset = new TableDataset(createWorkload(clients));
-        RebuildCommand.waitForSavedCursors(nodes);
+        RepairBenchmark.waitUntilRepaired(nodes);
+        Thread.sleep(RebuildCommand.CURSOR_SAVE_DELAY);
         for (NodeProcess node : nodes.getNodes()) {
             node.terminate();
         }
