@@ -23,8 +23,22 @@ bytes, 4,000 per second in all, to three nodes on three shared CPUs. Three alter
 | Forward | 334, 283, 283 µs | 5.9 |
 
 Coordination costs the nodes less here, because the proxy does the coordinator's work. It also covers `SET`, so it stays.
-**This does not settle high rates,** at which nodes batch the forwarded requests and proxies still do not. The attempt with
-1,000 proxies at 6,000 requests/s saturated the generator's one CPU, and measured only that.
+
+That left high rates open, at which nodes batch forwarded requests and proxies still do not. So we repeated it on 32 AMD EPYC vCPUs: three nodes of 4 cores, and 1,000 proxies
+in one JVM on 12, with Poisson arrivals. The forwarders now hedged after 10 ms, for at most a sixteenth of their requests. They polled no view, which favours them.
+Each cell is the range of three alternating runs of 4 s, and no request failed.
+
+| Active proxies | Requests/s | Node CPU in µs: coordinate | Forward | Packets: coordinate | Forward | p50 in ms: coordinate | Forward | p99 in ms: coordinate | Forward |
+|---|---|---|---|---|---|---|---|---|---|
+| 1,000 | 30,000 | 137-142 | 102-109 | 7.1 | 4.4 | 0.5-0.6 | 1.2-1.3 | 2.0-3.4 | 3.5-3.6 |
+| 1,000 | 100,000 | 70-71 | 51-53 | 5.2 | 3.0 | 0.8-1.1 | 1.5-1.6 | 4.9-10.8 | 4.8 |
+| 1,000 | 200,000 | 44-47 | 46-47 | 4.6-4.7 | 2.8-2.9 | 2.7-5.4 | 0.9-1.2 | 30-65 | 3.7-5.9 |
+| 100 | 100,000 | 68 | 84-86 | 4.7 | 3.5-3.9 | 0.5-0.6 | 0.6-0.9 | 2.3-2.5 | 1.3-4.1 |
+| 100 | 300,000 | 30-32 | 31-32 | 3.4-3.5 | 2.2-2.4 | 1.0-1.1 | 1.3-1.7 | 3.9-4.8 | 2.9-5.1 |
+
+At 200,000/s the coordinating generator used 10.5 of its 12 CPUs, so that row's latency is probably its own; real proxies have a host each.
+Forwarding saves a third of the packets, and a quarter of the nodes' CPU while each proxy is nearly idle. That saving is gone at the rates where CPU is scarce.
+It has the higher median in the other rows, cannot hedge `SET`, and would be a second request path. **Coordination stays.** A network that is limited by packets could reverse this.
 
 1,000 idle proxies cost the three nodes 0.43 to 0.51 cores and 23,000 packets/s, for three clock readings and one poll each.
 
@@ -79,22 +93,75 @@ What cannot be repaired is a version that no write can exceed. So the limit is 1
 | The same, and beside the proxies' loops | 2.4 s | 87 |
 
 With a fixed timeout of 3 s for those connections, requests failed too, so a proxy now waits for those to two racks.
-The remaining failures with TLS all fell in the start, which saturated the four CPUs for 17 s. A success after 2.4 s, beyond the
-deadline, shows that the loop which 500 proxies share had stalled. So we attribute them to the test, but have not shown that on
-separate machines. The restart and the reconnects that followed failed no request. The test keeps 200 proxies for TLS.
+We first blamed the remaining failures on the test. A profile showed three causes in the product:
+
+- The client's first TLS message generates two key pairs, and Netty does that on the loop. It was a seventh of the samples of that loop, which lagged by up to 2 s.
+- The handshake threads took their full share of a saturated machine from the proxies that were serving.
+- Overload multiplied itself. A queue probed its silent replica every 50 ms, and the clock repeated its request over TCP after 50, 150 and 350 ms.
+
+| Step, on three contended vCPUs, in single runs | Failed in the start |
+|---|---|
+| Before | 218 and 295, on a faster host |
+| Keys generated beside the loop | 410 |
+| And probes that back off to 200 ms, and fewer clock requests | 497 |
+| And handshake threads with a nice value of 10 | 49, but the start took 74 s. Rejected, since a starved thread delays safepoints. |
+| Instead, those threads wait for a turn of the data loops after each 10 ms | 59, and 54 s |
+
+So the first two steps showed no gain by themselves. On those three CPUs, the requests alone took 0.5-1.4 s, so no variant could pass. On a quiet machine, with all runs side by side:
+
+| CPUs | Before: failed; slowest success; duration of the start | After |
+|---|---|---|
+| 8 | 6; 1.6 s; 12 s | 0; 0.12 s; 15 s |
+| 4 | 77; 2.3 s; 21 s | 0; 1.4 s; 30 s |
+| 4 | 313; 2.4 s; 24 s | 0; 1.0 s; 31 s |
+
+No run failed a request in the restart. Its slowest took 0.4-1.8 s before, and 0.2-0.6 s after.
 
 Replicas bound outstanding stores by not reading. A refusal would make writes `UNCERTAIN`, whereas a connection that is not read also holds
-back the queries of new writes. That is tested at the transport only, not with a storage queue that overflows.
+back the queries of new writes. A system test sees that pause, but none overflows a storage queue.
 
 ## Memory
 
-| Load | Peak resident with a heap of 160 MiB | With 120 MiB | Alive after a full collection |
-|---|---|---|---|
-| 76,000 requests/s | 132 MiB | | |
-| 5,000 clients | 167 MiB | | |
-| 32 clients with values of 8 MB | 275 MiB | 244 MiB | 38 MiB |
-| 9,000 clients with `MGET`s, values of 4 MB, and a paused node | | 246 MiB | 86 MiB |
-| Values of 8 MiB with TLS | 290 MiB | 261 MiB | |
+With 4,000 busy clients, native memory tracking showed 120 MiB of heap, 33 of direct buffers, 22 of compiler arenas, 20 of code and 22 of classes. About 18 more had been freed, and were kept by the C library.
+4,000 TLS clients had 93 MiB alive, so the default of 10,000 would have ended the process. Peak resident sizes in MiB, from single runs of `redis-benchmark`, the first column with memory tracking:
 
-A lower limit would risk the process for a few MiB. With 200 clients that each keep two values of 500 KB in flight, some
-commands waited over 10 s for the 32 MiB of buffers.
+| Load | Before | Heap of 104 MiB, trimming each second | And `mmap` from 1 MiB, smaller buffers per client | Alive |
+|---|---|---|---|---|
+| 4,900 clients with pipelines of 100 (4,000 before) | 265 | 235 | | 57 |
+| 300 clients with two values of 500 KB each | 242 | 224 | | 56 |
+| 32 clients with values of 8 MiB | 251 | 266 | 237 | 36 |
+| The same with TLS for clients and peers, and memory tracking | 272 | | 255 | 39 |
+| 4,900 clients, 16 with values of 8 MiB, and a paused node | | 264 | 257 | 76-81 |
+
+256 MB is 244 MiB, so the last two rows miss it. A smaller heap would risk the process. The next saving is the three direct copies of a large store, 24 MiB.
+`MaxInlineLevel=6` saved 7 MiB, and was 4-11% slower in one run. The default limit on clients is now what fits.
+Commands with values of 500 KB waited at most 1.4 s in the reads, where it had been over 10 s before the client buffers got their spill file.
+
+## Warm-up
+
+A node's scratch cluster needs a disk and 300 MB. So the proxy gets `ScratchReplica`, which answers from a map, and a second proxy in front of three of them.
+
+| Variant, at 3,000 requests/s on two shared vCPUs, in single runs | Ready after | p99 of the first second |
+|---|---|---|
+| None | 1.3 s | 103 ms |
+| Until the compilers are idle, as on a node, on one vCPU | Not done after 20 s | |
+| 3 s | 3.8 s | 9 ms |
+| C1 only | 0.8 s | 45 ms |
+| C1 only, and 1.5 s | 2.5 s | 5 ms |
+
+C1 alone never deoptimizes and saves 20 MiB. We did not measure its peak, and kept C2. The warm-up need not wait for C2: a branch that has run once under profiling is compiled later without a trap.
+
+| Faults in the warm-up | Traps at the first kill | At that node's return |
+|---|---|---|
+| No warm-up | 24 | 45 |
+| Kills and silences | 7 | 16 |
+| Also a slow disk, an outage of 1 s, and refusals during a catch-up | 2 | 5 |
+
+With those it takes 3-4.5 s. Still missing are a reset connection, TLS, and input that queues behind a full window (19 traps in one pause of 6 s).
+The JDK's class cache could shorten the start, but needs a second cache per jar.
+
+## A pause of the proxy
+
+`NOQUORUM` had been seen once after a pause of 60 s. In 18 pauses of 7 or 60 s, it hit only requests that were running when the pause began: their deadline had passed, so the first timer failed them. No later request failed.
+A write must fail, since its client may have written again elsewhere. A read now starts anew if its timeout is over 1 s late, by the rule that already discounts waits in a key's queue.
+In 30 further pauses under load, 15 writes failed and no read.

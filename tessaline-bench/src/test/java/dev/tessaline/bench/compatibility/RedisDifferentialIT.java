@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.bench.cluster.ClusterSettings;
 import dev.tessaline.bench.cluster.LocalCluster;
+import dev.tessaline.bench.cluster.NodeProcess;
 import dev.tessaline.bench.cluster.Polling;
 import dev.tessaline.core.ring.NodeAddress;
 import java.io.BufferedInputStream;
@@ -125,6 +126,19 @@ class RedisDifferentialIT {
                             .map(line -> line.replace(" ; ", "\r\n"))
                             .toList());
         }
+    }
+
+    @Test
+    void scriptedCommandsGetIdenticalRepliesThroughAProxy() throws Exception {
+        NodeProcess proxy = cluster.addProxy("r1");
+        proxy.setOption("--max-warm-up-ms", "0");
+        proxy.start();
+        proxy.waitUntilReady(Duration.ofSeconds(60));
+        tessaline.channel.close();
+        NodeAddress address = proxy.getAddress();
+        tessaline = new RawClient(new InetSocketAddress(address.host(), address.port()));
+
+        scriptedCommandsGetIdenticalReplies(2);
     }
 
     @ParameterizedTest

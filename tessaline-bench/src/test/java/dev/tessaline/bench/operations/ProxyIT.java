@@ -74,7 +74,7 @@ class ProxyIT {
     }
 
     @Test
-    void servesValuesOfTheMaximumSize() {
+    void servesValuesOfTheMaximumSize() throws Exception {
         byte[] key = "large".getBytes(UTF_8);
         byte[] value = new byte[8 << 20];
         new Random(1).nextBytes(value);
@@ -82,6 +82,11 @@ class ProxyIT {
             jedis.set(key, value);
             assertThat(Arrays.mismatch(jedis.get(key), value)).isEqualTo(-1);
         }
+        long pauseCount = 0;
+        for (int index = 0; index < 3; index++) {
+            pauseCount += (long) NodeHttp.fetchMetric(cluster.getNode(index).getAddress(), "proxy_read_pauses_total");
+        }
+        assertThat(pauseCount).as("the store exceeds a connection's limit").isGreaterThanOrEqualTo(2);
     }
 
     @Test

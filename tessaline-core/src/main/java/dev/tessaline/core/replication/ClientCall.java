@@ -12,7 +12,7 @@ public interface ClientCall<T extends @Nullable Object> extends Callback<T> {
     /** Returns the time, on the loop's monotonic clock, by which the call must have its result. */
     long getDeadlineNanos();
 
-    /** Returns whether the deadline of a read or a report moves by the time that the call waits behind requests on its key that succeed. */
+    /** Returns whether the deadline of a read or a report moves by the time that the call waits behind requests on its key that succeed, or through a pause. */
     default boolean canPostponeDeadline() {
         return false;
     }

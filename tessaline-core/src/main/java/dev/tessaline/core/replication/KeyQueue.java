@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * however many it holds. So a hot key is not limited to one request per round trip. A request never joins a
  * batch that has started, because that batch's query may predate a write that the client has seen acknowledged.
  *
- * <p>The wait behind a batch that succeeds does not count towards the deadlines of a read or a report.
+ * <p>The wait behind a batch that succeeds, or through a pause of this process, does not count towards the deadlines of a read or a report.
  *
  * <p>The hash table and the lists are linked through their elements. A batch is allocated for each use, since a reused one
  * has left the processor's cache; see journal/allocation.md.
@@ -36,6 +36,9 @@ final class KeyQueue {
 
     /** A request whose deadline is out of order fails at most about this late. */
     private static final Duration DEADLINE_TOLERANCE = Duration.ofMillis(50);
+
+    /** An overloaded loop is less late, so its reads still time out. */
+    private static final long MIN_PAUSE_LATENESS_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final RequestException noQuorum = new RequestException(RequestException.Kind.NOQUORUM);
     private final RequestException uncertain = new RequestException(RequestException.Kind.UNCERTAIN);
@@ -74,7 +77,7 @@ final class KeyQueue {
             return;
         }
         batch = new Batch(request);
-        batch.lastSuccessNanos = request.queuedNanos;
+        batch.freeWaitEndNanos = request.queuedNanos;
         batch.latestDeadlineNanos = request.getDeadlineNanos();
         batch.bucket = bucket;
         buckets = YoungArrays.renewPeriodically(buckets, insertionCount++);
@@ -149,7 +152,9 @@ final class KeyQueue {
         private @Nullable Batch nextInBucket;
         private int bucket;
         private long startNanos;
-        private long lastSuccessNanos;
+        /** The wait until then does not count. */
+        private long freeWaitEndNanos;
+
         private long latestDeadlineNanos;
         private boolean expiryScheduled;
         /** An estimate of the batches that the successors will form. */
@@ -199,6 +204,14 @@ final class KeyQueue {
             }
         }
 
+        /** Call it at a timeout. If that is so late that this process was paused, the replicas have had no time to answer. */
+        void discountPause() {
+            long nowNanos = context.rounds().getTimeNanos();
+            if (nowNanos - first.getDeadlineNanos() >= MIN_PAUSE_LATENESS_NANOS) {
+                freeWaitEndNanos = nowNanos;
+            }
+        }
+
         int countRequests() {
             int count = 0;
             for (KeyRequest request = first; request != null; request = request.next) {
@@ -217,7 +230,7 @@ final class KeyQueue {
             if (firstSuccessor == null) {
                 removeBatch(this);
             } else {
-                lastSuccessNanos = context.rounds().getTimeNanos();
+                freeWaitEndNanos = context.rounds().getTimeNanos();
                 startSuccessors(List.of());
             }
             while (request != null) {
@@ -394,9 +407,9 @@ final class KeyQueue {
 
         /** Returns {@code request}. A write that could undo a later one keeps its deadline, after which its client may repeat it. */
         private KeyRequest postponeDeadlines(KeyRequest request) {
-            long freeNanos = lastSuccessNanos - request.queuedNanos;
+            long freeNanos = freeWaitEndNanos - request.queuedNanos;
             if (freeNanos > 0 && request.canPostponeDeadline() && !request.needsFixedDeadline()) {
-                request.queuedNanos = lastSuccessNanos;
+                request.queuedNanos = freeWaitEndNanos;
                 request.queryDeadlineNanos += freeNanos;
                 request.setDeadlineNanos(request.getDeadlineNanos() + freeNanos);
             }

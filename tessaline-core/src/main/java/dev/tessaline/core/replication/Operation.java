@@ -216,6 +216,7 @@ abstract class Operation {
     }
 
     final void handleTimeout() {
+        batch.discountPause();
         if (isPossiblyApplied()) {
             batch.failAfterStore();
         } else {

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * are told its version and return theirs only if it differs. The version of a restored report does not identify its value, so it is never told.
  */
 final class QueryRound extends Round {
+    /** From this expected size, a second copy of the value costs a proxy more than a second round trip. See journal/proxy.md. */
+    private static final int MIN_SINGLE_TRANSFER_BYTES = 64 << 10;
+
     private final Operation operation;
 
     /** The record of each reply, by its index in the {@link ReplySet}: the known value, or else a copy. */
@@ -28,7 +31,7 @@ final class QueryRound extends Round {
     /** Receives the first value, or is null if the query needs none. */
     private @Nullable RecordBuffer knownValue;
 
-    /** The second owner, while it waits for the local version. Without that, it would read the value from its disk as well. */
+    /** The second owner, while it waits for the version of the first. Without that, it would read and send the value as well. */
     private @Nullable Peer deferredOwner;
 
     private int largeValueBytes;
@@ -52,22 +55,35 @@ final class QueryRound extends Round {
         begin(operation.getQueryDeadlineNanos());
         Route route = router.guessRoute(request.getToken());
         Peer spare = router.chooseSpareOwner(route, request.getToken(), valueBuffer != null);
-        boolean localAsked = false;
-        for (Peer owner : route.owners()) {
-            if (owner.isLocal() && !owner.equals(spare)) {
-                askPeer(owner, false);
-                localAsked = true;
-            }
+        Peer firstOwner = chooseFirstOwner(route, spare);
+        if (firstOwner != null) {
+            askPeer(firstOwner, false);
         }
         for (Peer owner : route.owners()) {
-            if (!owner.isLocal() && !owner.equals(spare)) {
-                if (localAsked && valueBuffer != null) {
+            if (!owner.equals(firstOwner) && !owner.equals(spare)) {
+                if (firstOwner != null && valueBuffer != null) {
                     deferredOwner = owner;
                 } else {
                     askPeer(owner, false);
                 }
             }
         }
+    }
+
+    /** Returns the owner that alone should read the value, if any. In a proxy, the spare's successor is normally the preferred rack. */
+    private @Nullable Peer chooseFirstOwner(Route route, @Nullable Peer spare) {
+        Peer[] owners = route.owners();
+        boolean expectsLargeValue = request.getMaxValueBytes() >= MIN_SINGLE_TRANSFER_BYTES && table.isProxy();
+        for (int index = 0; index < owners.length; index++) {
+            if (!owners[index].equals(spare)) {
+                if (owners[index].isLocal()) {
+                    return owners[index];
+                }
+            } else if (expectsLargeValue) {
+                return owners[(index + 1) % owners.length];
+            }
+        }
+        return null;
     }
 
     @Override

@@ -107,12 +107,13 @@ final class ProxyRuntime {
 
     /** Binds the client port and the HTTP port, and starts to look for the cluster. */
     void start() throws IOException {
-        var _ = warmUp.start();
         resources.add(respServer::close);
         respServer.bind(new InetSocketAddress(options.getListenAddress(), options.getPort()));
         resources
                 .add(new HttpServer(httpRoutes))
                 .bind(new InetSocketAddress(options.getListenAddress(), options.getHttpPort()));
+        // It binds free ports, which must not be those above.
+        var _ = warmUp.start();
         log.info("proxy listening on %s for clients on port %d and HTTP on port %d; seeds %s"
                 .formatted(
                         options.getListenAddress().getHostAddress(),

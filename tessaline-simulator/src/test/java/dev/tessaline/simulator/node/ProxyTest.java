@@ -1,6 +1,7 @@
 package dev.tessaline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.tessaline.core.health.Problem;
@@ -14,6 +15,7 @@ import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.replication.context.ReplicationSettings;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
+import dev.tessaline.core.replication.protocol.ReplyBatch;
 import dev.tessaline.core.replication.protocol.RequestBatch;
 import dev.tessaline.core.replication.protocol.RequestKind;
 import dev.tessaline.core.ring.ClusterView;
@@ -35,12 +37,15 @@ import dev.tessaline.simulator.client.SimulatedCall;
 import dev.tessaline.simulator.cluster.MixedReleases;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.environment.NetworkRule;
+import dev.tessaline.simulator.environment.Packet;
 import dev.tessaline.simulator.environment.SimulatedLoop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +80,54 @@ class ProxyTest {
             nodes.stream().filter(node -> !node.isRunning()).forEach(SimulatedNode::start);
             cluster.awaitSettled();
         }
+    }
+
+    @Test
+    void aLargeValueCrossesTheNetworkOnceAndSurvivesTheSilenceOfAnyRack() {
+        startProxy(true);
+        byte[] value = new byte[100_000];
+        this.<WriteResult>sendRequest((service, call) -> service.set(KEY, value, Expiry.NONE, call));
+        cluster.runFor(Duration.ofSeconds(1));
+        Supplier<byte[]> readValue = () -> awaitResult(
+                        this.<VersionedValue>startRequest(value.length, (service, call) -> service.get(KEY, call)))
+                .value();
+        List<Packet> packets = new ArrayList<>();
+        cluster.getNetwork().addSendListener(packets::add);
+
+        assertThat(readValue.get()).isEqualTo(value);
+        assertThat(packets)
+                .filteredOn(packet -> packet.payload().length >= value.length)
+                .hasSize(1);
+
+        for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
+            cluster.getNodes()
+                    .getActiveNodes(rack)
+                    .forEach(node -> node.getHost().pause(Duration.ofSeconds(2)));
+            assertThat(readValue.get()).isEqualTo(value);
+            cluster.runFor(Duration.ofSeconds(10));
+        }
+    }
+
+    /** The write keeps its deadline, because its client may have written again through another proxy. */
+    @Test
+    void aPauseOfTheProxyFailsARunningWriteButNoRead() {
+        startProxy(false);
+        this.<WriteResult>sendRequest((service, call) -> service.set(KEY, VALUE, Expiry.NONE, call));
+        NetworkRule loss = cluster.getNetwork().drop(packet -> packet.type() == ReplyBatch.TYPE);
+        CompletableFuture<VersionedValue> read = startRequest(VALUE.length, (service, call) -> service.get(KEY, call));
+        CompletableFuture<WriteResult> write =
+                startRequest(VALUE.length, (service, call) -> service.set(KEY, new byte[] {2}, Expiry.NONE, call));
+        cluster.runFor(Duration.ofMillis(10));
+
+        proxy.getHost().pause(Duration.ofMinutes(1));
+        cluster.runFor(Duration.ofSeconds(30));
+        loss.remove();
+
+        assertThat(awaitResult(read).value()).isEqualTo(VALUE);
+        assertThatThrownBy(() -> awaitResult(write)).hasMessageContaining("was not applied");
+        assertThat(this.<VersionedValue>sendRequest((service, call) -> service.get(KEY, call))
+                        .value())
+                .isEqualTo(VALUE);
     }
 
     @Test
@@ -334,14 +387,29 @@ class ProxyTest {
     }
 
     private <T> T sendRequest(BiConsumer<KeyValueService, ClientCall<T>> request) {
+        return awaitResult(startRequest(VALUE.length, request));
+    }
+
+    private <T> CompletableFuture<T> startRequest(
+            int maxReadBytes, BiConsumer<KeyValueService, ClientCall<T>> request) {
         Environment environment = getDataLoop().environment();
         CompletableFuture<T> result = new CompletableFuture<>();
-        ClientCall<T> call = new SimulatedCall<>(
-                environment,
-                ReplicationSettings.DEFAULT.requestTimeout(),
-                VALUE.length,
-                Callback.of(result::complete, result::completeExceptionally));
+        ClientCall<T> call =
+                new SimulatedCall<>(
+                        environment,
+                        ReplicationSettings.DEFAULT.requestTimeout(),
+                        maxReadBytes,
+                        Callback.of(result::complete, result::completeExceptionally)) {
+                    @Override
+                    public boolean canPostponeDeadline() {
+                        return true;
+                    }
+                };
         environment.loop().execute(() -> request.accept(proxy.getCoordinator(0), call));
+        return result;
+    }
+
+    private <T> T awaitResult(CompletableFuture<T> result) {
         cluster.runUntil("the request is answered", result::isDone);
         return result.join();
     }

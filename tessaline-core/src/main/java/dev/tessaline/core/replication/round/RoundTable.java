@@ -123,6 +123,10 @@ public final class RoundTable {
         return context.localProcess().isActive(level);
     }
 
+    public boolean isProxy() {
+        return context.localProcess().isProxy();
+    }
+
     Router getRouter() {
         return router;
     }
