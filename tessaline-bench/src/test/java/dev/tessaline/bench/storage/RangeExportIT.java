@@ -29,9 +29,9 @@ class RangeExportIT {
     private static final Duration TIMEOUT = Duration.ofMinutes(3);
     private static final Pacing PACING = new Pacing.OpenLoop(300);
 
-    /** Small values with deletes, and about 200 MB of cold values in eight slots. A fifth of those are large. */
+    /** Small values with deletes, and about 500 MB of cold values in eight slots. A fifth of those are large. */
     private static final Workload WORKLOAD =
-            new Workload(3000, 0.5, 0.1, 0.99, 512, 0.3, 1, 0, 1, 60_000, 3200, 0, 0, 0, 8);
+            new Workload(3000, 0.5, 0.1, 0.99, 512, 0.3, 1, 0, 1, 150_000, 3200, 0, 0, 0, 8);
 
     @TempDir
     Path directory;
@@ -39,7 +39,7 @@ class RangeExportIT {
     @Test
     void aJoinSurvivesKillsOfBothEndsAndItsCopyIsComplete() throws Exception {
         var settings = new ClusterSettings(
-                directory, "64m", List.of(), List.of("--stream-rate=4m"), "-XX:TieredStopAtLevel=1");
+                directory, "64m", List.of(), List.of("--stream-rate=10m"), "-XX:TieredStopAtLevel=1");
         try (LocalCluster cluster = LocalCluster.start(settings, 3);
                 RespDriver driver = RespDriver.connect(
                         cluster.getAddresses().subList(1, 3),

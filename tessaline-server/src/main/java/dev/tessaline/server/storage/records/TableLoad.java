@@ -42,7 +42,8 @@ import org.rocksdb.RocksDBException;
  *   <li>A record enters a file only if neither the log nor the cold store has its key. The caller logs the others.
  *   <li>A key that is written afterwards stays in the log until {@link #findShadowedRecords} has returned, or else the load
  *       fails. So an ingested row replaces no other row, and no checkpoint replaces it unnoticed.
- *   <li>The caller logs each ingested record that such a write hides, unless merging it would change nothing.
+ *   <li>The caller logs each ingested record that such a write hides, unless merging it would change nothing. If those
+ *       records are too large for the heap, the load fails.
  * </ol>
  */
 public final class TableLoad implements Closeable {
@@ -166,7 +167,9 @@ public final class TableLoad implements Closeable {
 
     private List<KeyedValue> findShadowedRecords(TokenRange range, long[] skipped) throws IOException {
         List<KeyedValue> shadowedRecords = new ArrayList<>();
-        HotStore.TokenRun run = records.hot().collectTokens(range, Integer.MAX_VALUE, false);
+long maxBytes = records.settings().getMaxQueuedBytes() / 2;
+long sizeBytes = 0;
+HotStore.TokenRun run = records.hot().collectTokens(range, Integer.MAX_VALUE, false);
         while (run.tokens().hasNext()) {
             long token = run.tokens().nextLong();
             if (Arrays.binarySearch(skipped, token) >= 0) {
@@ -177,7 +180,11 @@ public final class TableLoad implements Closeable {
                 VersionedValue value =
                         logged == null || !checkedKeys.add(logged.key()) ? null : readShadowedValue(logged);
                 if (value != null) {
-                    shadowedRecords.add(new KeyedValue(row.record().toKey(), value));
+                    if (sizeBytes > maxBytes) {
+throw new IOException("older writes hide more than %d bytes of loaded records".formatted(maxBytes));
+}
+shadowedRecords.add(new KeyedValue(row.record().toKey(), value));
+sizeBytes += shadowedRecords.getLast().getSizeBytes();
                 }
             }
         }
