@@ -106,21 +106,12 @@ opening completed it, and the catch-up went on by comparison. The swap now ignor
 | p99 within 10 ms, no failed request | Reached: 8.8-8.9 ms | Not measured |
 | Within `--memory` | **Missed** by 20-43%, and by 36% on a witness. In a test of storage alone, a clone added 39 MB outside the heap. | Missed at `256m` |
 | 1.2 times the disk space | Not measured. A receiver holds the listed files, and the source's log once more in compressed form. | The same |
-| Joins and leaves at 400 MB/s | **Not built** | The same |
 
 Chunks still pass through the control loop, as frames of 508 KiB. File I/O, verification, the export and the installation run on storage's threads.
 
 The simulator passed 1,000 seeds with 297 clones, 57 of them in catch-ups. It also passed 1,500 seeds that were limited to short logs and whole groups, with 862 and 164. All six mutations are caught. One survived
 at first, because its test never delivered the request that it had held.
 
-## Not built: joins, leaves and the replacement of a running node
+## Joins, leaves and the replacement of a running node
 
-They can use the same passes, staging and verification, but need another installation, because the receiver has tables of its own and takes stores meanwhile.
-
-- With a two-byte `SstPartitionerFixedPrefixFactory`, files end at slot boundaries, and have about 100 MB at 400 nodes. Small clusters would keep streaming. A prototype ingested half a ring into an open database at
-  1,160-1,390 MB/s, for 0.75 s of CPU per GB.
-- RocksJava 11.8.1 refuses files that a compaction wrote. Its library exports the C API, and setting `allow_db_generated_files` through `java.lang.foreign` worked.
-- Every level must be sent, after a compaction of level 0. The last level alone revived 9,020 deleted rows.
-- An ingestion of such files fails over an existing row or range deletion, and upper levels landed in level 0 of an empty receiver.
-- Blob files cannot be ingested, so large values would have to be compressed once, outside RocksDB. With table compression off, which models that, a stream moved 369 MB/s of stored bytes instead of about 70.
-- An export of column families has metadata that Java cannot serialize, and ingest-behind refuses overlapping files.
+They use the same staging and verification, but [another installation](range-exports.md), because the receiver has tables of its own and takes stores meanwhile.

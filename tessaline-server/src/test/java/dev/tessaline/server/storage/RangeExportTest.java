@@ -1,11 +1,10 @@
 package dev.tessaline.server.storage;
 
-import dev.tessaline.core.store.WriteKind;
 import static dev.tessaline.server.storage.TestStore.createRecords;
 import static dev.tessaline.server.storage.TestStore.createValue;
 import static dev.tessaline.server.storage.TestStore.mutate;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ring.RangeSet;
@@ -18,6 +17,7 @@ import dev.tessaline.core.store.RecordLoader;
 import dev.tessaline.core.store.StoreFile;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import dev.tessaline.server.storage.records.Checkpoint;
@@ -119,18 +119,18 @@ class RangeExportTest {
     }
 
     @Test
-void anErasureDeletesWholeFilesAndUncoversNoRow() throws IOException {
-    changeRecords(new SplittableRandom(1), HIGH_TIMESTAMP);
-    changeSourceTables(_ -> {});
-    mutate(completion -> source.session.deleteRanges(RangeSet.of(MIDDLE_RANGE), completion));
-    model.keySet().removeIf(key -> MIDDLE_RANGE.contains(key.getToken()));
+    void anErasureDeletesWholeFilesAndUncoversNoRow() throws IOException {
+        changeRecords(new SplittableRandom(1), HIGH_TIMESTAMP);
+        changeSourceTables(_ -> {});
+        mutate(completion -> source.session.deleteRanges(RangeSet.of(MIDDLE_RANGE), completion));
+        model.keySet().removeIf(key -> MIDDLE_RANGE.contains(key.getToken()));
 
-    changeSourceTables(records -> assertThat(records.cold().getFileBytes()).isLessThan(8_000_000));
+        changeSourceTables(records -> assertThat(records.cold().getFileBytes()).isLessThan(8_000_000));
 
-    assertThat(source.scanAll()).isEqualTo(getExpectedRecords(TokenRange.ALL));
-}
+        assertThat(source.scanAll()).isEqualTo(getExpectedRecords(TokenRange.ALL));
+    }
 
-@Test
+    @Test
     void largeValuesAreSplitIntoSeveralExports() throws IOException {
         List<KeyedValue> records = createRecords(10_000, 700, 100_000);
         // Every second value compresses, and the last ones stay in the log.
@@ -162,47 +162,56 @@ void anErasureDeletesWholeFilesAndUncoversNoRow() throws IOException {
         Key olderAfter = baseRecords.get(12).key();
         Key promised = baseRecords.get(13).key();
         Key olderAfterRestart = baseRecords.get(14).key();
-Key reported = baseRecords.get(15).key();
-var laterVersion = new Version(3 * HIGH_TIMESTAMP, WriteKind.PLAIN.createWriteId(0));
-source.write(reported, new VersionedValue(new Version(HIGH_TIMESTAMP, laterVersion.writeId()).withInheritedHistory(), new byte[1], VersionedValue.NO_EXPIRY));
-var promise = new Version(2 * HIGH_TIMESTAMP, 1);
+        Key reported = baseRecords.get(15).key();
+        var laterVersion = new Version(3 * HIGH_TIMESTAMP, WriteKind.PLAIN.createWriteId(0));
+        source.write(
+                reported,
+                new VersionedValue(
+                        new Version(HIGH_TIMESTAMP, laterVersion.writeId()).withInheritedHistory(),
+                        new byte[1],
+                        VersionedValue.NO_EXPIRY));
+        var promise = new Version(2 * HIGH_TIMESTAMP, 1);
         source.write(promised, VersionedValue.createPlaceholder(promise));
         receiver.write(olderBefore, createValue(1, 10));
         receiver.write(newerBefore, createValue(HIGH_TIMESTAMP, 10));
 
         copyRange(TokenRange.ALL);
         receiver.write(olderAfter, createValue(1, 10));
-// The summary of the versions, which lets a write skip the tables, must be durable too.
-receiver.close();
-receiver = new TestStore(directory.resolve("receiver"), SETTINGS);
-receiver.write(olderAfterRestart, createValue(1, 10));
-receiver.write(reported, new VersionedValue(laterVersion, new byte[1], VersionedValue.NO_EXPIRY));
+        // The summary of the versions, which lets a write skip the tables, must be durable too.
+        receiver.close();
+        receiver = new TestStore(directory.resolve("receiver"), SETTINGS);
+        receiver.write(olderAfterRestart, createValue(1, 10));
+        receiver.write(reported, new VersionedValue(laterVersion, new byte[1], VersionedValue.NO_EXPIRY));
         receiver.write(promised, createValue(HIGH_TIMESTAMP + 1, 10));
 
         assertThat(receiver.read(olderBefore)).isEqualTo(model.get(olderBefore));
         assertThat(receiver.read(newerBefore)).isEqualTo(createValue(HIGH_TIMESTAMP, 10));
         assertThat(receiver.read(olderAfter)).isEqualTo(model.get(olderAfter));
         assertThat(receiver.read(olderAfterRestart)).isEqualTo(model.get(olderAfterRestart));
-assertThat(receiver.read(reported).version().hasReportHistory()).isTrue();
-assertThat(receiver.read(promised).extension().promise()).isEqualTo(promise);
+        assertThat(receiver.read(reported).version().hasReportHistory()).isTrue();
+        assertThat(receiver.read(promised).extension().promise()).isEqualTo(promise);
     }
 
     @Test
-void anImportFailsInsteadOfLoadingEveryHiddenValue() throws IOException {
-    List<KeyedValue> records = IntStream.range(0, 200).mapToObj(index -> new KeyedValue(Key.of("large:" + index), new VersionedValue(new Version(2, 1), new byte[100_000], VersionedValue.NO_EXPIRY))).toList();
-    writeRecords(records);
-    changeSourceTables(_ -> {});
-    records.forEach(record -> receiver.write(record.key(), createValue(1, 10)));
-    RangeExport export = Objects.requireNonNull(TestStore.<@Nullable RangeExport>query(
-            callback -> source.session.getExports().createExport(1, TokenRange.ALL, 0, Long.MAX_VALUE, callback)));
+    void anImportFailsInsteadOfLoadingEveryHiddenValue() throws IOException {
+        List<KeyedValue> records = IntStream.range(0, 200)
+                .mapToObj(index -> new KeyedValue(
+                        Key.of("large:" + index),
+                        new VersionedValue(new Version(2, 1), new byte[100_000], VersionedValue.NO_EXPIRY)))
+                .toList();
+        writeRecords(records);
+        changeSourceTables(_ -> {});
+        records.forEach(record -> receiver.write(record.key(), createValue(1, 10)));
+        RangeExport export = Objects.requireNonNull(TestStore.<@Nullable RangeExport>query(
+                callback -> source.session.getExports().createExport(1, TokenRange.ALL, 0, Long.MAX_VALUE, callback)));
 
-    assertThatThrownBy(() -> tryImport(export)).hasMessageContaining("older writes hide more than");
+        assertThatThrownBy(() -> tryImport(export)).hasMessageContaining("older writes hide more than");
 
-    records.forEach(record -> receiver.write(record.key(), record.value()));
-    assertThat(receiver.scanAll()).isEqualTo(getExpectedRecords(TokenRange.ALL));
-}
+        records.forEach(record -> receiver.write(record.key(), record.value()));
+        assertThat(receiver.scanAll()).isEqualTo(getExpectedRecords(TokenRange.ALL));
+    }
 
-@Test
+    @Test
     void theFilesOmitRecentKeysAndTheirOldRows() {
         Key key = baseRecords.get(10).key();
         source.write(key, createValue(TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()), 10));
@@ -260,7 +269,8 @@ void anImportFailsInsteadOfLoadingEveryHiddenValue() throws IOException {
     }
 
     /** The log of the source wraps and its tables are compacted meanwhile. Each purged key has an old row in a base file. */
-    @Test void exportsDuringWritesAndPurgesReviveNoRow() throws IOException {
+    @Test
+    void exportsDuringWritesAndPurgesReviveNoRow() throws IOException {
         List<Key> keys = baseRecords.stream().map(KeyedValue::key).toList();
         var purgedCount = new AtomicInteger();
         CompletableFuture<?> writer = CompletableFuture.runAsync(() -> {

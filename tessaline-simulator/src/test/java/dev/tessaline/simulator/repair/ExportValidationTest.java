@@ -31,7 +31,7 @@ class ExportValidationTest {
     private final Replica source = cluster.addReplica();
 
     ExportValidationTest() {
-Replica[] owners = {source, cluster.addReplica(), cluster.addReplica()};
+        Replica[] owners = {source, cluster.addReplica(), cluster.addReplica()};
         source.setState(TokenRange.ALL, RepairOnlyCluster.createState(Role.OWNER, true, owners));
         receiver.setState(TokenRange.ALL, RepairOnlyCluster.createState(Role.PENDING, false, owners));
         List.of(source, receiver)
@@ -85,21 +85,22 @@ Replica[] owners = {source, cluster.addReplica(), cluster.addReplica()};
     }
 
     @Test
-void aCopyFromBeforeThePurgedRoundSuppliesNoDeletedKey() {
-    Replica[] laterOwners = {cluster.addReplica(), cluster.addReplica(), cluster.addReplica()};
-    RepairOnlyCluster.setVotingOwners(TokenRange.ALL, laterOwners);
-    cluster.writeValues(IntStream.range(0, 50), source);
-    cluster.writeTombstones(IntStream.range(0, 50), laterOwners);
-    cluster.waitUntil("the tombstones are purged", () -> laterOwners[0].getRecords().isEmpty());
-    receiver.service.getRangeTransfer().prepareCopy(laterOwners[0].id, RangeSet.ALL, _ -> {});
-    cluster.simulation.runFor(Duration.ofSeconds(1));
+    void aCopyFromBeforeThePurgedRoundSuppliesNoDeletedKey() {
+        Replica[] laterOwners = {cluster.addReplica(), cluster.addReplica(), cluster.addReplica()};
+        RepairOnlyCluster.setVotingOwners(TokenRange.ALL, laterOwners);
+        cluster.writeValues(IntStream.range(0, 50), source);
+        cluster.writeTombstones(IntStream.range(0, 50), laterOwners);
+        cluster.waitUntil(
+                "the tombstones are purged", () -> laterOwners[0].getRecords().isEmpty());
+        receiver.service.getRangeTransfer().prepareCopy(laterOwners[0].id, RangeSet.ALL, _ -> {});
+        cluster.simulation.runFor(Duration.ofSeconds(1));
 
-    receiver.mergeSnapshot(source);
+        receiver.mergeSnapshot(source);
 
-    assertThat(receiver.getRecords()).isEmpty();
-}
+        assertThat(receiver.getRecords()).isEmpty();
+    }
 
-@Test
+    @Test
     void recordsAreStreamedBelowFeatureLevel5() {
         cluster.writeValues(IntStream.range(0, 50), source);
         cluster.setFeatureLevel(FeatureLevel.LEVEL_4);

@@ -1,6 +1,5 @@
 package dev.tessaline.server.storage.cold;
 
-import java.util.stream.Stream;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
@@ -24,6 +23,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
@@ -333,13 +333,15 @@ public final class ColdStore implements Closeable {
         }
         if (!occupiedRanges.isEmpty()) {
             uncompactedRanges.accumulateAndGet(RangeSet.of(occupiedRanges), RangeSet::union);
-            List<LogChange> erasures = occupiedRanges.stream().<LogChange>map(LogChange.OfRange::new).toList();
-write(erasures, checkpoint);
-if (tryDeleteFiles(occupiedRanges)) {
-// A compaction may have moved the tombstones into a deleted file.
-write(erasures, checkpoint);
-}
-flush();
+            List<LogChange> erasures = occupiedRanges.stream()
+                    .<LogChange>map(LogChange.OfRange::new)
+                    .toList();
+            write(erasures, checkpoint);
+            if (tryDeleteFiles(occupiedRanges)) {
+                // A compaction may have moved the tombstones into a deleted file.
+                write(erasures, checkpoint);
+            }
+            flush();
         }
         erasurePosition = position;
         // An earlier attempt whose flush was reported as failed may have erased the rows all the same.
@@ -536,19 +538,22 @@ flush();
     }
 
     /**
- * Deletes the files of records that lie within {@code ranges}, which a compaction would read only to drop them. That can uncover older
- * rows, so a tombstone must hide the ranges from every reader, and the log must still have their erasure.
- */
-private boolean tryDeleteFiles(List<TokenRange> ranges) throws IOException {
-    if (database.read((rocks, _) -> rocks.getLongProperty("rocksdb.num-snapshots")) > 0) {
-        return false;
+     * Deletes the files of records that lie within {@code ranges}, which a compaction would read only to drop them. That can uncover older
+     * rows, so a tombstone must hide the ranges from every reader, and the log must still have their erasure.
+     */
+    private boolean tryDeleteFiles(List<TokenRange> ranges) throws IOException {
+        if (database.read((rocks, _) -> rocks.getLongProperty("rocksdb.num-snapshots")) > 0) {
+            return false;
+        }
+        List<byte[]> bounds = ranges.stream()
+                .flatMap(range -> Stream.of(RowCodec.encodeLowerBound(range, null), RowCodec.encodeUpperBound(range)))
+                .toList();
+        database.write(
+                (rocks, families) -> rocks.deleteFilesInRanges(ColdFamily.RECORDS.getHandle(families), bounds, false));
+        return true;
     }
-    List<byte[]> bounds = ranges.stream().flatMap(range -> Stream.of(RowCodec.encodeLowerBound(range, null), RowCodec.encodeUpperBound(range))).toList();
-    database.write((rocks, families) -> rocks.deleteFilesInRanges(ColdFamily.RECORDS.getHandle(families), bounds, false));
-    return true;
-}
 
-private void compactFamilies(RocksDB rocks, List<ColumnFamilyHandle> families, TokenRange range)
+    private void compactFamilies(RocksDB rocks, List<ColumnFamilyHandle> families, TokenRange range)
             throws RocksDBException {
         for (ColumnFamilyHandle family : families) {
             rocks.compactRange(family, RowCodec.encodeLowerBound(range, null), RowCodec.encodeUpperBound(range));

@@ -167,9 +167,9 @@ public final class TableLoad implements Closeable {
 
     private List<KeyedValue> findShadowedRecords(TokenRange range, long[] skipped) throws IOException {
         List<KeyedValue> shadowedRecords = new ArrayList<>();
-long maxBytes = records.settings().getMaxQueuedBytes() / 2;
-long sizeBytes = 0;
-HotStore.TokenRun run = records.hot().collectTokens(range, Integer.MAX_VALUE, false);
+        long maxBytes = records.settings().getMaxQueuedBytes() / 2;
+        long sizeBytes = 0;
+        HotStore.TokenRun run = records.hot().collectTokens(range, Integer.MAX_VALUE, false);
         while (run.tokens().hasNext()) {
             long token = run.tokens().nextLong();
             if (Arrays.binarySearch(skipped, token) >= 0) {
@@ -181,10 +181,11 @@ HotStore.TokenRun run = records.hot().collectTokens(range, Integer.MAX_VALUE, fa
                         logged == null || !checkedKeys.add(logged.key()) ? null : readShadowedValue(logged);
                 if (value != null) {
                     if (sizeBytes > maxBytes) {
-throw new IOException("older writes hide more than %d bytes of loaded records".formatted(maxBytes));
-}
-shadowedRecords.add(new KeyedValue(row.record().toKey(), value));
-sizeBytes += shadowedRecords.getLast().getSizeBytes();
+                        throw new IOException(
+                                "older writes hide more than %d bytes of loaded records".formatted(maxBytes));
+                    }
+                    shadowedRecords.add(new KeyedValue(row.record().toKey(), value));
+                    sizeBytes += shadowedRecords.getLast().getSizeBytes();
                 }
             }
         }

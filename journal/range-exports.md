@@ -1,0 +1,72 @@
+# Moving a range as files
+
+## Problem
+
+A [stream](streaming.md) moved 17-80 MB/s in joins and leaves under load, for 14-18 s of CPU per GB, most of it in Zstandard and RocksDB. The targets were 400 MB/s and 2 s per GB. A [clone](transfers.md) does not
+fit: the receiver has tables of its own and takes stores meanwhile, and at 400 nodes it gets only an eightieth of each source, about 600 MB of files.
+
+## Invariants
+
+1. For each key that it does not omit, an export holds a state that the key had during the export, which may be none.
+2. No other state of a key is ever visible at the receiver, not even after a crash or to an open snapshot. A recovery merges partial copies, so a purged value must not appear even briefly.
+3. The receiver stores only what a stream could have stored, and the result equals a merge by version with its concurrent stores.
+
+The ownership protocol, the cursors and the gaps did not change. An export is one more kind of step of a transfer, and any part of a range can fall back to a stream.
+
+## What the source sends
+
+| Option | Verdict |
+|---|---|
+| Cut files at slots, compact level 0, and send every level | The first design, whose prototype ingested 1,160-1,390 MB/s from files that were cut beforehand. The compaction rewrites up to 2 GB on each of 80 sources, for a range of 1.9 GB of data. Small clusters would get 16,384 files per level, and existing files are not cut. Not built. |
+| Send only the last level, and compare afterwards | The prototype revived 9,020 deleted rows, and a comparison decodes every row twice. |
+| Clone the store before a replacement, and catch up in the handoffs | Purging goes on while the copy has no role, so it would be outdated. It does nothing for joins. Not built. |
+| **Link the whole files of the last level, and rewrite the rest as an overlay** | Chosen. It works on existing files, and in any cluster. The rest is the upper levels, the log and the files at both ends. Files now end at 32 MiB, so those two are about 5% of a range at 400 nodes (derived). |
+
+The overlay needs the deletions of the upper levels, which no iterator of RocksJava shows. `SstFileReader::NewTableIterator` does, and the library exports it, so `RocksFunctions` calls it by its C++ name. A parser
+of tables in Java would have depended on more of RocksDB's internals. Range tombstones stay invisible, so the tokens of any file that has one are rewritten from a snapshot instead.
+
+## How the receiver adds it
+
+Ingesting the base files and then the overlay would break invariant 2 between the two calls.
+
+| Option | Verdict |
+|---|---|
+| A durable marker that erases the range after a crash | Every reader and every failed flush would need a rule for it. Not built. |
+| Log the deletions first | Replaced rows would still be visible, beside the large values of their successors. Not built. |
+| **One ingestion of both, with their own sequence numbers** | Chosen. Base files have 0 throughout. `SstFileWriter` writes only 0 too, so the overlay goes through the memtable of a scratch database. |
+
+That needs `allow_db_generated_files`, from RocksDB's C API, and has four consequences:
+
+- RocksDB refuses such files over any row or tombstone. The receiver checks first, and streams instead.
+- A snapshot with a lower sequence number than the overlay would see the base files alone. The receiver first raises its own number with empty deletions, and waits for older snapshots.
+- Open snapshots see the new records, so large values are ingested first, and in the same way.
+- A failed sync of the MANIFEST now loses several files, so `SpareLinks` finds by trial which link is which.
+
+Keys that the receiver has logged are compared with their new rows in the same task of the checkpoint thread, so no checkpoint can come between. The source omits its keys of the last minute, which the receiver
+fetches. That keeps them in memory, and spares most of those comparisons.
+
+## Large values
+
+Blob files mix all tokens, and cannot be ingested. From data format 6, a large value is compressed before RocksDB gets it, with the Zstandard in RocksDB's library, so an export copies it as it is. RocksDB still
+tries to compress each blob, which spares a change of options during an upgrade. Older values are compressed by their first export. A table of hand-made blocks around the blobs' frames would have needed no new
+format, but a writer of RocksDB's format.
+
+## The source's cleanup
+
+The compaction of a range that has left took 4.4 s of CPU for 1.1 GB, more than its export. An erasure now deletes the files within its range at once. That can uncover older rows, so it happens only while the
+tombstone is in the memtable, the erasure is still in the log, and no snapshot is open.
+
+## Bugs
+
+- The simulator failed 5 of the first 150 seeds, because a node's first vote deletes the staged files of clones, and took those of exports with them. They now have another directory.
+- A test with late reports exhausted the receiver's heap: it read every value that an older store hid. An export bounds only compressed bytes. Such a load now fails at a few megabytes, and the range is streamed.
+- RocksDB estimates a range's size in whole blocks, and one block refers to hundreds of blobs. An export of large values was eight times its target until the estimate also used the range's share of the records.
+
+## Next steps
+
+- **Witnesses still compare the whole range afterwards,** since they have no cursor for its new owner. That takes more CPU than the move. A witness that has followed the old owner's log beyond the end of the transfer
+  has all that was loaded, so it could start from the position at which the new owner became pending.
+- A range that stays pending for a lap of the receiver's log is streamed from then on, if any of its writes was not overwritten. That affects mainly a replacement in a cluster of one group. Handing off large
+  ranges in parts would fix it, and would also bound what a restart repeats.
+- A range that is received again after a restart meets the tombstone of its first part, and is streamed. A large one should wait for the compaction.
+- A file that reached the last level without being rewritten has sequence numbers above 0, and is rewritten by an export.
