@@ -34,7 +34,6 @@ public final class ThreadPlacement implements Closeable {
             "storage-scan",
             "storage-load",
             "storage-file",
-            "storage-clone",
             "storage-mainten",
             "backup-");
 
