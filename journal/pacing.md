@@ -70,6 +70,23 @@ The first minimum only relaxed the objective below it. Each overshoot then threw
 
 The comparison of nodes for slot shares had the same blind spot: without rounds on any peer, it tolerated 40 ms. Nodes that coordinate nothing now compare their stores, disk reads and loop waits.
 
+### Five joins and two leaves, against 0.6.0
+
+**One attempt gave no latency figure.** It ran both releases side by side on seven nodes of one core, at 70% of the closed-loop peak. The host took 20% of the CPU time, and the steady p99 was over 800 ms in both.
+That rate is also too high: the goal means 70% of the highest rate at a p99 of 10 ms.
+
+The threads' CPU time does not support the suspicion against cleanup compactions. These are seconds per 10 s, summed over the seven first nodes, with 0.2 GB on each:
+
+| Threads | 0.7.0, before | During the moves | 0.6.0, before | During the moves |
+|---|---|---|---|---|
+| Control loop | 2 | 7-9 | 2-3 | 8-10 |
+| Optimizing compiler | 3-5 | 5-9 | 3-5 | 5-8 |
+| Scans | under 1 | about 2 | under 1 | about 1 |
+| Compactions | under 1 | up to 2 | under 1 | under 2 |
+
+In a profile of two nodes without a warm-up, a fifth of the control loop's samples were in `SlotAssigner`, and a sixth in `RangeCommitter`. No lower rate reduces those. The objective also permits a p99 of 10 ms, which is twice a usual one of 5 ms.
+So the next measurement should use the command in [performance.md](../docs/performance.md#joins-and-leaves), and also `--latency-objective-ms 0`.
+
 ## Still open
 
 - Coordinators and proxies that neither send nor receive have no say in the rate, so the objective is not measured at the client.

@@ -96,18 +96,67 @@ opening completed it, and the catch-up went on by comparison. The swap now ignor
 
 ## Results
 
-[docs/performance.md](../docs/performance.md#rebuilds) has the figures and the commands. The streaming runs there used the same build, with the clone disabled in the receiver.
+[docs/performance.md](../docs/performance.md#rebuilds) has the figures and the commands. With 3.2 GB in values of 2,000 bytes, a fifth of it in the log, a clone moved 216-231 MB/s for 8.3-9.1 s of CPU per GB.
+Streaming in the same build moved 97-106 MB/s for 21-22 s (three alternating idle runs, all nodes on four busy cores).
 
-| Target, at 30 GB per node | Values of 16 KiB | Small values |
+| Target, at 30 GB per node | Values of 16 KiB | Values of 512 bytes |
 |---|---|---|
-| 600 MB/s of data under load | Reached: 646-655, a sixth of the limit of a 10 Gbit/s link | Not measured. Loading 30 GB of them did not finish in the 8 minutes that the run allowed. |
-| Idle, at most 1.5 times a plain copy | **Missed:** 1.9-2.3 times. `--stream-rate` accounts for 1.4, and the log follows the files instead of overlapping them. | 4 times at 3.2 GB, where the log dominates |
-| 2 s of CPU per GB | Reached: 1.4-1.6 when idle | 8.3-9.1 at 3.2 GB |
-| p99 within 10 ms, no failed request | Reached: 8.8-8.9 ms | Not measured |
-| Within `--memory` | **Missed** by 20-43%, and by 36% on a witness. In a test of storage alone, a clone added 39 MB outside the heap. | Missed at `256m` |
-| 1.2 times the disk space | Not measured. A receiver holds the listed files, and the source's log once more in compressed form. | The same |
+| 600 MB/s of data under load | Reached: 646-655, a sixth of the limit of a 10 Gbit/s link | **Missed** in the only run: 553. Files took 36 s and the log 3 s. The catch-up and the return of the slots took 12 s. |
+| Idle, at most 1.5 times a plain copy | **Missed:** 1.9-2.3 times, of which the former `--stream-rate` explains 1.4. Not repeated. | Reached: 0.4-0.7 times, but on disks that took 42 and 57 s for the copy |
+| 2 s of CPU per GB | Reached: 1.4-1.6 when idle | 1.7-2.2 until three copies. **Missed** with the [comparison](#the-comparison-after-a-rebuild) that follows. |
+| p99 within 10 ms, no failed request | Reached: 8.8-8.9 ms | **Missed:** 11.1-11.5 ms, with 2.5% steal time and the receiver on the witnesses' disk. No request failed. |
+| Within `--memory` | Missed by 20-43% before the [change](#memory); reached with 1 GB of data after it | Reached: 874-968 MiB |
+| 1.2 times the disk space | Not measured | Reached: 1.01 |
 
-Chunks still pass through the control loop, as frames of 508 KiB. File I/O, verification, the export and the installation run on storage's threads.
+The rate fell from about 450 to 150 MB/s of files after 16 s, also when idle, so the shared disk probably limited it. The threads that copy files got a lower priority after the loaded run, and its effect is not measured.
+Overlapping the log with the files was not built: the installation takes 1.6-2.4 s of 24-55. With a log that an import has filled, it takes 19-38 s for 1.5 GB on four shared cores.
+
+Clients loaded 60,000 small values per second on four cores, so `TableDataset` writes them as table files, and links those into all three nodes: 56 M in 36 s. They are all in the last level, so no compaction replaces files during a pass.
+
+### Memory
+
+Nodes of 1g reached 1,464 MiB. It was neither a leak nor the clone. A witness at 1,322 MiB had this, after a load of large values:
+
+| Part | MiB |
+|---|---|
+| The minimum heap, which is half as much again as its share of 1g | 384 |
+| Storage's share | 640 |
+| Freed blocks in 134 malloc arenas, which a trim returned | 100 |
+| The JVM's code and metadata, libraries, stacks and network buffers | 200 |
+
+| Change | Effect, in single runs |
+|---|---|
+| Two arenas | A witness with small values peaked at 1,219 MiB. Four arenas and a trim every 5 s gave 1,226, so there is no periodic trim, whose locks would stall reads. |
+| Storage gets what 704 MiB for the JVM leave, and at least 320 MiB | 915-926 MiB. This reverses [K44](bug-K44-default-memory-exceeds-container.md), but only between 512m and 1.9g. |
+| One trim after an installation, and one after the warm-up | A receiver of 2g with a full source log peaked at 1,994 MiB instead of 2,047. |
+| Change files are deleted once they are applied | In the same runs, 1.00 times the space of the files instead of 1.42 |
+
+The warm-up still takes a node of 1g to 1,196 MiB, since its scratch nodes run beside storage's resident memory.
+
+### The control loop
+
+Chunks still pass through it, as frames of 508 KiB. That costs 0.7-0.9 s per GB of files at each end, a third to a half of it in the kernel, so it would limit a clone to about the rate of a 10 Gbit/s link. At 30 GB the loops were at most half busy.
+On a receiver that shared four cores with both witnesses, 11 of 12 timers were at most 2.5 ms late, and one 30 ms. Client requests do not wait for that loop, so a second transport for files was not built.
+
+### A corrupt file at the source
+
+| Option | Verdict |
+|---|---|
+| The source verifies a file as soon as it is requested again | It restarts to [salvage](bad-blocks.md) its tables. The group then has one copy, and the damaged tokens need `recover`. |
+| The source waits until none of its ranges has a claim | It cannot see that an owner is catching up. |
+| **The receiver reports the file once it votes, one report at a time** | Chosen. A receiver that restarts first forgets its reports, which leaves the damage to the scrub. |
+
+In one run on real processes with 4 KiB of a blob file zeroed, the source restarted 1.4 s after the installation, and rebuilt 0.009% of the ring. Only the connections to it failed.
+
+### The comparison after a rebuild
+
+**This is the next step.** The new copy inherits cursors for its witnesses, but they have none for it, and its log does not report the cloned records. So each compares all keys with it. For 4 M keys that took 37 s and 40 s of CPU,
+ten times the clone's. For 56 M it had not ended after three minutes. We found it only because a benchmark waited for it.
+
+A witness could take a cursor without a scan. The new copy holds nothing beyond what the two witnesses had at known positions, so it could name those with its own position. A witness whose own log and whose cursor for the other
+reach them already has every such record. Catch-ups rely on cursors, so that rule needs the simulator and mutations first.
+
+### Simulation
 
 The simulator passed 1,000 seeds with 297 clones, 57 of them in catch-ups. It also passed 1,500 seeds that were limited to short logs and whole groups, with 862 and 164. All six mutations are caught. One survived
 at first, because its test never delivered the request that it had held.
