@@ -67,6 +67,12 @@ Each of those probes that one node once. The cost is up to 250 ms in which a rel
 - redis-py 8.1, with calls and pipelines from four threads, had no redirect and no error through a join and two restarts. It knew the new node 2.7 s after that was ready.
 - Five libraries with the recommended settings had no error when the map changed to the cluster ports (`UpgradeIT`).
 
+## Review of the rewritten tests
+
+A model that had not written the change compared its tests with those of 0.6.0. No assertion that still applies had been weakened, and the dropped tests were those of the deleted mechanisms, with these exceptions, which are restored:
+the exemptions of Jedis and node-redis by `CLIENT SETINFO`, a single large command of node-redis, a partly received command, the end of the exemption for ordered pipelines, and the other keys of a redirected `MGET`.
+Of 18 edits that each broke one rule in `resp.slots`, `RedirectorTest` caught 8. It now catches all.
+
 ## Costs and limits
 
 - Operators open one more port, and `--port` is at most 62535.

@@ -17,21 +17,47 @@ A surviving node hit 14.
 | Remedy | Result |
 |---|---|
 | `PerMethodTrapLimit=0` and `PerBytecodeTrapLimit=0` | 5 traps instead of 31, in one run whose latency was too noisy to compare. Not adopted: it [costs 10-20% of CPU](tail-latency.md) for good, to save one second once. |
-| A warm-up of the proxy that loses a connection | Not built |
+| A [warm-up of the proxy](proxy.md) through such faults | Adopted |
 
-**A rack's return** had single seconds of 44 and 23 ms, and four of 13-17 ms. **Two graceful restarts** had a p99.9 of 22 and 31 ms. The causes were not found. While one replica is missing, no hedge can hide
-a pause of either other one, and all six nodes shared one virtual disk with the restarting node's warm-up. That is a guess. Hedging and routing were not changed.
+The survivors' traps needed no remedy. Under proxies a node coordinates nothing, and the 14 traps of one survivor through a slow disk, a kill and a return were in library code, repair and the sizing of the log.
 
-The run with these faults was ended after two of six restarts, since each took 44 s, and before it had printed its counts of failed requests.
+**The first runs at 277,000 requests/s** also had single seconds of 36 ms in a rack's death, 39-44 ms in its return, and 546 ms with a slow disk. We suspected hedging, flow control, and reads at a cold node. None was the cause.
+The 546 ms did not recur, and that run's CPUs had waited 129 s for the host's. What found the causes was a timeline at 250 ms beside every process's collections and traps, each thread's wait for a CPU, and a probe of the disk.
 
-A later run on G1, whose CPUs waited 129 s for the host's, failed no request. A rack's death had one second of 36 ms, and its return seven above the limit, up to 39 ms.
-**The slow disk** had 11 seconds of 14 above it, up to 546 ms, where the earlier run's whole phase had a p99 of 9.1 ms. One run cannot separate the host, the collector and a regression. It needs a repetition.
+**The backlog filled the proxies' old generation.** A store that has its quorum waits up to 250 ms for a slow replica, as a copy. All those copies were promoted, and the serial collector frees that space only in a full pause.
 
-## A refusal that the comparison found (open)
+| Copies (one proxy, 40,000 requests/s, one run each) | Promoted | Young pauses in a slow disk |
+|---|---|---|
+| New for each store | 27 MB in a slow disk of 7 s, 20 MB in a kill. A full pause of 89 ms followed. | 6-11 ms |
+| 2,048 spare ones, discarded when the loop is idle (50,000/s) | 21 and 10 MB | Mean 2.6 ms |
+| 8 MiB of spare ones, discarded likewise | 11, 7, 9 and 7 MB in two slow disks and two pauses | Mean 1.9 ms |
+| 8 MiB, kept (chosen) | 8, 2, 2 and 2 MB | Mean 1.4 ms |
 
-With cluster clients, the node with the slow disk answered 866 requests with `NOTREADY`. The cause is inferred from the code. A node that has given up its share redirects a connection with multi-slot
-commands once that has had a failure, and the flag never expires: the pause just before had set it. Each `MGET` in flight that then includes a redirected slot is refused. The design before the cluster port had the same flag, but
-refused a read only for a redirected write of the same key. The likely fix is to count only failures since the node gave up its share. In a small run in which the pause had failed one request, the slow disk failed none.
+Discarding failed because even a busy loop often finds all its queues idle. Any stall of a quorum still promotes the requests in flight, so full pauses have become rarer, and have not ended.
+
+| Alternative | Result |
+|---|---|
+| G1 for the proxy: one thread, regions of 1 MiB, a young generation of 24 MiB | No full pause in the faults, but young pauses of 2-4 ms instead of 1.2, and remarks of 16-35 ms. Values of 8 MiB took it to 248 MiB, above the 244 that 256 MB allow. Not adopted; it deserves a run on a quiet machine. |
+| A backlog of encoded bytes in reused chunks | Not built. It would save the first 8 MB too, but entries are cancelled out of order, and the local replica needs them decoded. |
+
+**The run at 599,000 requests/s** had the second form of the table. These were its spikes above 30 ms after the first minute, in which the host took up to 16% of the CPU time:
+
+| Cause | Spikes | Size |
+|---|---|---|
+| A full pause of a proxy | 12 | 58-109 ms |
+| A stall of the disk that all nodes share, of 10-55 ms per write | 8 | 33-310 ms. The longest fell in a restart, and also made the proxies hit 117 traps. |
+| Traps and young pauses of the proxies at the first return | 2 | 43 and 53 ms |
+| A remark pause of a node's G1 | 2 | 36 and 43 ms |
+
+A restarted node of two cores did not vote for 17-24 s, since its catch-up shares them with a warm-up that always ran to its limit of 30 s. For that long no hedge can hide a stall of either other replica.
+
+Still to try: the catch-up before the warm-up, `-XX:-ClassUnloadingWithConcurrentMark` for the remarks, and a disk per node.
+
+## A refusal that the comparison found
+
+With cluster clients, the node with the slow disk answered 866 requests with `NOTREADY`. A node that has given up its share redirects a connection with multi-slot commands once that has had a failure, and the pause
+just before had caused one. Each `MGET` in flight that included a redirected slot was then refused. Now only a failure since the node gave up its share counts. `RedirectTest` has the case.
+At 527,000 requests/s, a pause then failed 37 requests and the slow disk after it none.
 
 ## The three modes at a low rate
 
@@ -46,6 +72,8 @@ Six nodes, the generator and two proxies shared three vCPUs at 3,000 requests/s,
 | Kill of a rack | 0 | 238 | 244 |
 | Returns, two graceful restarts, a slow disk | 0 | 0 | 0 |
 
+At 10,000 requests/s on four vCPUs, plain and cluster clients also went through all faults and six graceful restarts, in which nothing failed. Neither run had a violation.
+
 ## The audit
 
 `bench audit --scenario proxies` accepts a failed conditional write, and no other failure at a proxy that runs.
@@ -57,3 +85,4 @@ Six nodes, the generator and two proxies shared three vCPUs at 3,000 requests/s,
 
 In the second run, 19 of 85,690 conditional writes ended `UNCERTAIN` during the nine faults of nodes: 1 in the kill, 2 in the silent death, none in the pause and the two cuts, 1 each with the slow disk and link,
 10 in the restarts and 4 in the rack outage. That count includes lost races, which need no fault.
+A later run had 18 of 85,970, and no failed read or blind write. A defect of the audit, since fixed, ended it before the check of the history.
