@@ -21,7 +21,7 @@ A surviving node hit 14.
 
 The survivors' traps needed no remedy. Under proxies a node coordinates nothing, and the 14 traps of one survivor through a slow disk, a kill and a return were in library code, repair and the sizing of the log.
 
-**The first runs at 277,000 requests/s** also had single seconds of 36 ms in a rack's death, 39-44 ms in its return, and 546 ms with a slow disk. We suspected hedging, flow control, and reads at a cold node. None was the cause.
+**The first runs at 277,000 requests/s** also had single seconds of 36 ms in a rack's death, 39-44 ms in its return, and 546 ms with a slow disk. We suspected hedging and reads at a cold node, and found no sign of either.
 The 546 ms did not recur, and that run's CPUs had waited 129 s for the host's. What found the causes was a timeline at 250 ms beside every process's collections and traps, each thread's wait for a CPU, and a probe of the disk.
 
 **The backlog filled the proxies' old generation.** A store that has its quorum waits up to 250 ms for a slow replica, as a copy. All those copies were promoted, and the serial collector frees that space only in a full pause.
@@ -42,10 +42,10 @@ Discarding failed because even a busy loop often finds all its queues idle. Any 
 
 **The run at 599,000 requests/s** had the second form of the table. These were its spikes above 30 ms after the first minute, in which the host took up to 16% of the CPU time:
 
-| Cause | Spikes | Size |
+| Coincided with | Spikes | Size |
 |---|---|---|
 | A full pause of a proxy | 12 | 58-109 ms |
-| A stall of the disk that all nodes share, of 10-55 ms per write | 8 | 33-310 ms. The longest fell in a restart, and also made the proxies hit 117 traps. |
+| A stall of the disk that all nodes share, of up to 55 ms per write | 9 | 33-310 ms. The longest fell in a restart, and also made the proxies hit 117 traps. |
 | Traps and young pauses of the proxies at the first return | 2 | 43 and 53 ms |
 | A remark pause of a node's G1 | 2 | 36 and 43 ms |
 
