@@ -127,15 +127,16 @@ With 4,000 busy clients, native memory tracking showed 120 MiB of heap, 33 of di
 
 | Load | Before | Heap of 104 MiB, trimming each second | And `mmap` from 1 MiB, smaller buffers per client | Alive |
 |---|---|---|---|---|
-| 4,900 clients with pipelines of 100 (4,000 before) | 265 | 235 | | 57 |
+| 4,900 clients with pipelines of 100 (4,000 before) | 265 | 235 | 233 | 57-61 |
 | 300 clients with two values of 500 KB each | 242 | 224 | | 56 |
-| 32 clients with values of 8 MiB | 251 | 266 | 237 | 36 |
+| 32 clients with values of 8 MiB | 251 | 266 | 237 and 234 | 36-40 |
 | The same with TLS for clients and peers, and memory tracking | 272 | | 255 | 39 |
 | 4,900 clients, 16 with values of 8 MiB, and a paused node | | 264 | 257 | 76-81 |
 
 256 MB is 244 MiB, so the last two rows miss it. A smaller heap would risk the process. The next saving is the three direct copies of a large store, 24 MiB.
 `MaxInlineLevel=6` saved 7 MiB, and was 4-11% slower in one run. The default limit on clients is now what fits.
-Commands with values of 500 KB waited at most 1.4 s in the reads, where it had been over 10 s before the client buffers got their spill file.
+300 clients that each kept two commands with values of 500 KB in flight had a median of 2.1 and 1.6 s in two runs, which is their queue at the cluster's rate. The slowest took 7.3 s on the cold cluster and then 2.3 s,
+and none failed. It had been over 10 s before the client buffers served their waiters in order.
 
 ## Warm-up
 
@@ -165,3 +166,25 @@ The JDK's class cache could shorten the start, but needs a second cache per jar.
 `NOQUORUM` had been seen once after a pause of 60 s. In 18 pauses of 7 or 60 s, it hit only requests that were running when the pause began: their deadline had passed, so the first timer failed them. No later request failed.
 A write must fail, since its client may have written again elsewhere. A read now starts anew if its timeout is over 1 s late, by the rule that already discounts waits in a key's queue.
 In 30 further pauses under load, 15 writes failed and no read.
+
+## Against direct connections
+
+`redis-benchmark` ran alternately through a proxy and to one of three nodes, three times each. The nodes and the client shared two vCPUs of a busy host, and the proxy had a third, which favours it.
+With TLS, the proxy's own port was plain. The cells are requests per second. A quiet machine has not been measured.
+
+| Values, clients and pipeline | TLS | `SET`: proxy | Direct | `GET`: proxy | Direct |
+|---|---|---|---|---|---|
+| 512 B, 1 x 1 | No | 199-427 | 295-651 | 429-867 | 1,435-1,802 |
+| | Yes | 273-349 | 281-326 | 522-896 | 1,361-1,873 |
+| 512 B, 50 x 1 | No | 12,200-13,700 | 8,700-10,900 | 9,200-20,100 | 15,900-22,900 |
+| | Yes | 5,700-5,900 | 3,400-4,100 | 9,100-18,900 | 5,500-7,700 |
+| 512 B, 50 x 16 | No | 55,000-70,000 | 55,000-63,000 | 114,000-211,000 | 127,000-170,000 |
+| | Yes | 39,000-41,000 | 25,000-29,000 | 69,000-98,000 | 50,000-73,000 |
+| 500 KB, 1 x 1 | No | 119-196 | 123-221 | 370-548 | 1,111-1,538 |
+| | Yes | 77-102 | 36-68 | 295-352 | 460-620 |
+| 500 KB, 8 x 4 | No | 256-360 | 360-406 | 571-792 | 708-1,176 |
+| | Yes | 186-190 | 136-199 | 372-411 | 400-584 |
+
+The worst gap is the read of a large value. A node reads its own copy and asks one peer for the version, but a proxy got the value from both replicas. Now it asks the preferred rack first if it
+expects 64 KiB or more, and then tells the second replica the version. The table includes that. By itself, it took pipelined reads from 532 and 572 per second to 724 and 817, and the proxy's CPU time from 1.45 to 1.03 ms each.
+A single client gained nothing measurable, since it pays a second round trip. The value is still copied four times in the proxy: into a direct frame, the receive array, its record and the client's buffer.
