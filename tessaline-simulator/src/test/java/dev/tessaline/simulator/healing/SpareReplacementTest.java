@@ -208,7 +208,11 @@ class SpareReplacementTest {
         partition.remove();
         scenario.cluster.runFor(Duration.ofSeconds(15));
 
-        scenario.assertKeysAreReadable();
+        // The blocked spare accepts no handoff, and each attempt would take 5 s from the range's only two replicas.
+        for (int second = 0; second < 20; second++) {
+            scenario.assertKeysAreReadable();
+            scenario.cluster.runFor(Duration.ofSeconds(1));
+        }
         scenario.assertNothingMoves(DELAY.multipliedBy(2));
         transferBlock.remove();
         scenario.awaitState(secondSpare, NodeState.NORMAL);

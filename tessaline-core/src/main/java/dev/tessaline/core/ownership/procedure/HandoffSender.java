@@ -24,6 +24,8 @@ import java.util.function.Consumer;
 final class HandoffSender implements RangeProcedure {
     private static final Duration OTHER_RACK_TIMEOUT = Duration.ofSeconds(30);
 
+    private static final Duration RETRY_DELAY_WITH_TWO_RACKS = Duration.ofSeconds(60);
+
     private final OwnershipContext context;
     private final RangeClient client;
     private final OwnerLocator locator;
@@ -93,6 +95,8 @@ final class HandoffSender implements RangeProcedure {
         } else if (!report.storing()) {
             work.resetTimeout(RangeWork.Timeout.HANDOFF_DELAY);
             work.waitFor(MoveKind.HANDOFF_OUT, WaitCause.TARGET_DISK, range.target);
+        } else if (mustDelayRetry(range)) {
+            work.waitFor(MoveKind.HANDOFF_OUT, WaitCause.TARGET, range.target);
         } else if (range.isFenced()) {
             work.waitFor(MoveKind.HANDOFF_OUT, WaitCause.TAKEOVER, range.target);
         } else if (report.deferring() || (rangeTransfer.isServingClients() && awaitOtherRack(range))) {
@@ -107,6 +111,20 @@ final class HandoffSender implements RangeProcedure {
             range.advanceEntry(context.process().node(), report.process(), null);
             context.events().recordEvent(OwnershipEvent.HANDOFF_STARTED, range.target);
         }
+    }
+
+    /** While another rack is missing, the range is unavailable from the start of a handoff until its receiver accepts it. */
+    private boolean mustDelayRetry(LocalRange range) {
+        RangeWork work = range.getWork();
+        if (work.aborts.count() == 0) {
+            return false;
+        }
+        for (int rack : context.getWitnessRacks()) {
+            if (!context.clusterView().isUp(range.getDescriptor().getEntry(rack).owner())) {
+                return !work.awaitTimeout(RangeWork.Timeout.HANDOFF_RETRY, RETRY_DELAY_WITH_TWO_RACKS);
+            }
+        }
+        return false;
     }
 
     /** With handoffs in two racks, every write would need a pending node and every read a write-back. */

@@ -20,6 +20,7 @@ public final class RangeWork {
         HANDOFF_DELAY,
         ADMITTED_HANDOFF,
         OTHER_RACK_HANDOFF,
+        HANDOFF_RETRY,
         PENDING_NODE,
         UNKNOWN_OWNER,
         NON_VOTING_OWNER,
@@ -109,6 +110,7 @@ public final class RangeWork {
 
     public void recordAbortedHandoff() {
         aborts = aborts.withAbort(nowNanos);
+        resetTimeout(Timeout.HANDOFF_RETRY);
     }
 
     public @Nullable Wait getWait() {
