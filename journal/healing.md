@@ -46,6 +46,8 @@ No rule of the quorums, of recording or of restarts has changed. The takeover ha
   an empty rack needs an operator, as before. Every change of the token map by healing now has consent, or only releases tokens.
   The release had the same flaw for a spare on an old disk, and now waits for 10 s of contact.
 - A spare with too small a disk fenced the old node and then never finished. It now compares its free space with the witnesses' estimate first.
+- With a witness dead and the spare's bulk connection blocked, a returned owner began a handoff every 7 s. The spare needs that connection to accept one, and until it does, the owner's rack stores nothing, so most reads failed.
+  An owner now waits a minute after an abort while another rack is DOWN. Preparing the receiver before it is named would remove the remaining 5 s, but changes the protocol.
 - Wrong guess: that the witnesses' timers suffice. In a rack of one node and one spare, they see an outage of the rack as one death, and the spare would replace the node
   if it booted first. The spare needs the whole delay too.
 

@@ -2,6 +2,7 @@ package dev.tessaline.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.store.ChangeCursor;
 import dev.tessaline.core.store.Key;
@@ -128,6 +129,40 @@ class ShortLapTest {
             writeValues(store, 3 * LOG_WRITE_COUNT, number -> number % KEY_COUNT);
             assertThat(store.scanAll()).isEqualTo(List.copyOf(expected.values()));
         }
+    }
+
+    /** A batch has 330 KB, so a larger step of the position is a skip. */
+    @Test
+    @Tag("slow")
+    void cursorsCrossASkipAlsoAfterARestart() throws IOException {
+        ChangeCursor cursor;
+        try (TestStore store = openStore()) {
+            writeValues(store, 2 * KEY_COUNT + KEY_COUNT * 3 / 8, number -> number % KEY_COUNT);
+            do {
+                assertThat(writeCount).as("writes before a skip").isLessThan(5 * KEY_COUNT);
+                cursor = store.session.getChangeCursor();
+                changes.clear();
+                writeValues(store, BATCH_SIZE, number -> KEY_COUNT + number);
+                assertThat(store.readChanges(cursor, RangeSet.ALL, 7)).isEqualTo(changes);
+            } while (store.session.getChangeCursor().position() - cursor.position() < 3 << 20);
+        }
+        try (TestStore store = openStore()) {
+            writeValues(store, BATCH_SIZE, number -> KEY_COUNT + number);
+
+            assertThat(store.readChanges(cursor, RangeSet.ALL, 7)).isEqualTo(changes);
+        }
+    }
+
+    /** Release 0.6.0 cannot read a lap that skips, and only a short lap does. */
+    @Test
+    @Tag("slow")
+    void lapsStayLongWhileTheNodeMayReturnToTheEarlierRelease() throws IOException {
+        try (var store = new TestStore(directory, SETTINGS)) {
+            store.activateLevel(FeatureLevel.LEVEL_4);
+            writeValues(store, 2 * LOG_WRITE_COUNT, number -> number % KEY_COUNT);
+        }
+
+        assertThat(getLogFileBytes()).isGreaterThan(SETTINGS.getLogBytes() * 3 / 4);
     }
 
     private TestStore openStore() throws IOException {
