@@ -87,7 +87,8 @@ class RequestParserTest {
 
     @Test
     void discardedRequestReleasesItsMemory() throws ProtocolException {
-        RequestParser closingParser = createParser(budget.openAccount(() -> {}));
+        BufferBudget.Account account = budget.openAccount(() -> {});
+        RequestParser closingParser = createParser(account);
         ByteBuf input = Unpooled.copiedBuffer("*1\r\n$900000\r\nx", StandardCharsets.US_ASCII);
         Arguments arguments = new Arguments();
         assertThat(closingParser.readRequest(input, arguments, true)).isFalse();
@@ -96,6 +97,7 @@ class RequestParserTest {
 
         closingParser.discardPartialRequest();
 
+        assertThat(account.getUsedBytes()).isZero();
         assertThat(budget.isOverHalfFull()).isFalse();
     }
 
