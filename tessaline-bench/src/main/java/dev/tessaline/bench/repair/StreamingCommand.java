@@ -70,7 +70,8 @@ public class StreamingCommand extends RepairBenchmark implements Callable<Intege
                     .filter(ClusterStatus.NodeStatus::isNormalAndUp)
                     .isPresent());
             nodes.waitUntilSettled(TIMEOUT);
-            double dataBytes = estimateDataBytes(generator.getWorkload(), driver.fetchReplicaTest(joiner.getAddress()));
+            double dataBytes =
+                    estimateDataBytes(generator.getWorkload(), driver.createReplicaTest(joiner.getAddress()));
             join.printResult(replace ? "Replacement" : "Join", dataBytes);
             if (replace) {
                 owner.awaitExit(TIMEOUT);

@@ -11,7 +11,9 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -71,12 +73,13 @@ public final class RespDriver implements Driver, AutoCloseable {
                         () -> new IllegalStateException("no slot map is loaded with routing " + settings.routing()));
     }
 
-    /** Returns a test of whether {@code node} is a replica of a key, by its own present slot map. */
-    public Predicate<byte[]> fetchReplicaTest(NodeAddress node) {
-        SlotMap slots = SlotMap.parse(SingleCommand.execute(loaderLoop.next(), node, settings, "CLUSTER", "SLOTS")
-                .join());
-        return key -> slots.getNodes(KeyTokens.computeSlot(key)).stream()
-                .anyMatch(replica -> SlotMap.findListedHost(List.of(node), replica) != null);
+    /** Returns a test of whether {@code node} is a replica of a key. It asks that node once per slot, and is not thread-safe. */
+    public Predicate<byte[]> createReplicaTest(NodeAddress node) {
+        Map<Integer, Boolean> resultsBySlot = new HashMap<>();
+        return key -> resultsBySlot.computeIfAbsent(
+                KeyTokens.computeSlot(key),
+                _ -> executeCommand(node, "TESSALINE", "LOCATE", new String(key, StandardCharsets.UTF_8))
+                        .contains("\"" + node + "\""));
     }
 
     /** Sends a command outside the checked history, and returns its reply, which must be a bulk string. */

@@ -41,7 +41,8 @@ final class StorageFiles implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageFiles.class);
     private static final int CHUNK_THREAD_COUNT = 8;
 
-    private static final int EXPORT_THREAD_COUNT = 2;
+    /** A receiver takes four ranges at a time, and the export of large values mostly waits for the disk. */
+    private static final int EXPORT_THREAD_COUNT = 4;
 
     private final RecordDatabase records;
     private final StorageHealth health;

@@ -119,6 +119,17 @@ class RangeExportTest {
     }
 
     @Test
+    void anErasureOnBothSidesOfARangeDoesNotPreventLinks() {
+        RangeSet erasedRanges = RangeSet.of(MIDDLE_RANGE).complement();
+        mutate(completion -> source.session.deleteRanges(erasedRanges, completion));
+
+        List<RangeExport> exports = copyRange(MIDDLE_RANGE);
+
+        assertThat(receiver.scanAll()).isEqualTo(getExpectedRecords(MIDDLE_RANGE));
+        assertThat(countLinkedFiles(exports)).isPositive();
+    }
+
+    @Test
     void anErasureDeletesWholeFilesAndUncoversNoRow() throws IOException {
         changeRecords(new SplittableRandom(1), HIGH_TIMESTAMP);
         changeSourceTables(_ -> {});
@@ -209,6 +220,20 @@ class RangeExportTest {
 
         records.forEach(record -> receiver.write(record.key(), record.value()));
         assertThat(receiver.scanAll()).isEqualTo(getExpectedRecords(TokenRange.ALL));
+    }
+
+    @Test
+    void anEarlierPurgeInTheLogHidesNoImportedRecord() throws IOException {
+        Key key = baseRecords.get(10).key();
+        var tombstone = new KeyedValue(key, VersionedValue.createTombstone(new Version(1, 1)));
+        receiver.writeAll(List.of(tombstone));
+        mutate(completion -> receiver.session.purge(List.of(tombstone.getHeader()), completion));
+
+        copyRange(TokenRange.ALL);
+
+        assertThat(receiver.read(key)).isEqualTo(model.get(key));
+        emptyReceiverLog();
+        assertThat(receiver.read(key)).isEqualTo(model.get(key));
     }
 
     @Test

@@ -16,6 +16,7 @@ import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.node.context.NodeListener;
 import dev.tessaline.core.node.context.NodeMessages;
 import dev.tessaline.core.node.identity.CreationAttempt;
+import dev.tessaline.core.repair.protocol.ExportProtocol;
 import dev.tessaline.core.repair.protocol.FileProtocol;
 import dev.tessaline.core.repair.protocol.Priority;
 import dev.tessaline.core.repair.protocol.ThrottledRequest;
@@ -192,6 +193,8 @@ class MessageFuzzTest {
             // The stores are too small for a clone.
             sendRequest(FileProtocol.CREATE_SNAPSHOT.type(), new FileProtocol.SnapshotId(1));
             sendRequest(FileProtocol.DELETE_SNAPSHOT.type(), new FileProtocol.SnapshotId(1));
+            // No export lasts long enough for this.
+            sendRequest(ExportProtocol.RENEW_EXPORT.type(), new FileProtocol.SnapshotId(1));
             sendRequest(FileProtocol.VERIFY_FILE.type(), new StoreFile("table-0", 1, 1));
             sendRequest(
                     FileProtocol.READ_FILE.type(),

@@ -57,6 +57,7 @@ public final class ColdStore implements Closeable {
     /** The erased ranges whose space has not returned. Each write stores them, so that a restart does not forget them. */
     private final AtomicReference<RangeSet> uncompactedRanges = new AtomicReference<>(RangeSet.EMPTY);
 
+    private RangeTombstones tombstones = RangeTombstones.UNKNOWN;
     private long unflushedBytes;
     private long requiredLogPosition;
     private long loadCount;
@@ -336,6 +337,8 @@ public final class ColdStore implements Closeable {
             List<LogChange> erasures = occupiedRanges.stream()
                     .<LogChange>map(LogChange.OfRange::new)
                     .toList();
+            tombstones = tombstones.withErasure(
+                    RangeSet.of(occupiedRanges), database.read((rocks, _) -> rocks.getLatestSequenceNumber()));
             write(erasures, checkpoint);
             if (tryDeleteFiles(occupiedRanges)) {
                 // A compaction may have moved the tombstones into a deleted file.
@@ -385,7 +388,7 @@ public final class ColdStore implements Closeable {
 
     /** Returns the present rows of a prefix of {@code range}, with links to files whose names start with {@code pathPrefix}. */
     public ExportedRows openExport(TokenRange range, long targetBytes, Path pathPrefix) throws IOException {
-        return new ExportedRows(database, coldOptions, versions, range, targetBytes, pathPrefix);
+        return new ExportedRows(database, coldOptions, versions, tombstones, range, targetBytes, pathPrefix);
     }
 
     /** Returns the approximate size of the files of {@code range}. For any thread. */
@@ -434,6 +437,7 @@ public final class ColdStore implements Closeable {
         clone.write(List.of(), checkpoint);
         clone.flush();
         cloneCloser.close();
+        tombstones = RangeTombstones.UNKNOWN;
         tokenFilter.suspend(RangeSet.ALL);
         promiseFilter.suspend(RangeSet.ALL);
         try {

@@ -58,6 +58,7 @@ public final class ExportedRows implements Closeable {
             RocksDatabase database,
             ColdOptions options,
             VersionSummary storeVersions,
+            RangeTombstones tombstones,
             TokenRange range,
             long targetBytes,
             Path pathPrefix)
@@ -67,8 +68,8 @@ public final class ExportedRows implements Closeable {
         this.targetBytes = targetBytes;
         this.pathPrefix = pathPrefix;
         versions.addVersions(storeVersions);
-        layers = database.read(
-                (rocks, families) -> TableLayers.linkFiles(rocks, families, range, targetBytes, pathPrefix));
+        layers = database.read((rocks, families) ->
+                TableLayers.linkFiles(rocks, families, tombstones, range, targetBytes, pathPrefix));
         snapshot = database.read(ColdSnapshot::new);
     }
 

@@ -37,7 +37,12 @@ record TableLayers(TokenRange range, List<Path> baseFiles, List<Path> upperFiles
      * the prefix has no base files, or if a range tombstone, which no {@link LayerCursor} sees, may cover a part of them.
      */
     static TableLayers linkFiles(
-            RocksDB rocks, List<ColumnFamilyHandle> families, TokenRange range, long targetBytes, Path pathPrefix)
+            RocksDB rocks,
+            List<ColumnFamilyHandle> families,
+            RangeTombstones tombstones,
+            TokenRange range,
+            long targetBytes,
+            Path pathPrefix)
             throws RocksDBException, IOException {
         RangeSize size = RangeSize.estimateSize(rocks, families, range);
         if (size.largeValueBytes() > MAX_LARGE_VALUE_RATIO * size.recordBytes()) {
@@ -45,14 +50,18 @@ record TableLayers(TokenRange range, List<Path> baseFiles, List<Path> upperFiles
         }
         rocks.disableFileDeletions();
         try {
-            return selectFiles(rocks.getColumnFamilyMetaData().levels(), range, targetBytes, pathPrefix);
+            return selectFiles(rocks.getColumnFamilyMetaData().levels(), tombstones, range, targetBytes, pathPrefix);
         } finally {
             rocks.enableFileDeletions();
         }
     }
 
     private static TableLayers selectFiles(
-            List<LevelMetaData> levels, TokenRange wholeRange, long targetBytes, Path pathPrefix)
+            List<LevelMetaData> levels,
+            RangeTombstones tombstones,
+            TokenRange wholeRange,
+            long targetBytes,
+            Path pathPrefix)
             throws RocksDBException, IOException {
         TokenRange range = findPrefix(levels.getLast().files(), wholeRange, targetBytes);
         List<SstFileMetaData> baseFiles = levels.getLast().files().stream()
@@ -68,11 +77,17 @@ record TableLayers(TokenRange range, List<Path> baseFiles, List<Path> upperFiles
         }
         for (SstFileMetaData file : files) {
             // The end of a range tombstone is exclusive, yet counts as the largest key of its file.
-            if (!Arrays.equals(file.largestKey(), RowCodec.encodeLowerBound(range, null)) && hasRangeTombstone(file)) {
+            if (!Arrays.equals(file.largestKey(), RowCodec.encodeLowerBound(range, null))
+                    && !tombstones.rulesOutTombstone(file, range)
+                    && hasRangeTombstone(file)) {
                 TokenRange tokens = getTokens(file);
                 return tokens.first() > range.first()
                         ? selectFiles(
-                                levels, new TokenRange(range.first(), tokens.first() - 1), targetBytes, pathPrefix)
+                                levels,
+                                tombstones,
+                                new TokenRange(range.first(), tokens.first() - 1),
+                                targetBytes,
+                                pathPrefix)
                         : withoutFiles(Objects.requireNonNull(tokens.intersect(range)));
             }
         }

@@ -60,6 +60,8 @@ public final class TableLoad implements Closeable {
     /** The tokens from the first record in the files to the last. */
     private @Nullable TokenRange fileRange;
 
+    private boolean imported;
+
     /** @param pathPrefix a unique start for the names of temporary files, on the file system of the cold store */
     public TableLoad(RecordDatabase records, Path pathPrefix, long freeBytes) {
         this.records = records;
@@ -144,6 +146,7 @@ public final class TableLoad implements Closeable {
         } finally {
             records.hot().getPurgeSchedule().addLoadedRange(export.range());
         }
+        imported = true;
         fileRange = export.range();
         checkedKeys.addAll(export.omittedKeys());
         return findShadowedRecords(export.range(), new long[0]);
@@ -176,15 +179,17 @@ public final class TableLoad implements Closeable {
                 continue;
             }
             for (HotStore.Row row : records.hot().readRows(token)) {
+                Key key = row.record().toKey();
                 RecordHeader logged = row.record().toHeader();
+                // Unlike an export, appended files have no key that was purged in the log.
                 VersionedValue value =
-                        logged == null || !checkedKeys.add(logged.key()) ? null : readShadowedValue(logged);
+                        (logged != null || imported) && checkedKeys.add(key) ? readShadowedValue(key, logged) : null;
                 if (value != null) {
                     if (sizeBytes > maxBytes) {
                         throw new IOException(
                                 "older writes hide more than %d bytes of loaded records".formatted(maxBytes));
                     }
-                    shadowedRecords.add(new KeyedValue(row.record().toKey(), value));
+                    shadowedRecords.add(new KeyedValue(key, value));
                     sizeBytes += shadowedRecords.getLast().getSizeBytes();
                 }
             }
@@ -197,10 +202,10 @@ public final class TableLoad implements Closeable {
         files.close();
     }
 
-    private @Nullable VersionedValue readShadowedValue(RecordHeader logged) throws IOException {
+    private @Nullable VersionedValue readShadowedValue(Key key, @Nullable RecordHeader logged) throws IOException {
         ColdReader reader = records.cold().getReader();
-        RecordHeader cold = reader.readState(logged.key()).header();
-        RecordBuffer record = RecordBuffer.of(logged.key(), null);
+        RecordHeader cold = reader.readState(key).header();
+        RecordBuffer record = RecordBuffer.of(key, null);
         if (cold != null && cold.changes(logged)) {
             reader.read(record, VersionedValue.MAX_VALUE_BYTES);
         }
