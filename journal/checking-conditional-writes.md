@@ -80,3 +80,6 @@ A history has no cluster time, so most event times are before or after that of e
 
 It found no bug in the product. Of five mutations, four fail 2 to 12 of the first 24 seeds with contention. A block that shares its proposal with earlier writes first fails at seed 96.
 A `WATCH` that misses an expiry survived 24 seeds, and keeps its directed test.
+
+About 1,700 seeds and the audit's `clock-jumps` and `partitions` had no violation on a hash key. The audit does not require its hash calls to succeed, leaves them out of `calls.jsonl.gz`, and compares no hash in an export or a backup.
+Its export check first crashed on a hash, which `ConditionalAuditIT` could not show, since that exports nothing.
