@@ -56,7 +56,7 @@ incremented one key; one run each. A rate is the sum of three generators, and th
 | Without forwarding | 2,702 | 22 ms | 41 ms | 635 µs | 28,225 of 37,195 prepares |
 | With it | 7,087 | 8 ms | 29 ms | 255 µs | 6 of 12,498 |
 
-[Later runs](../docs/performance.md#conditional-writes-import-and-export) on nodes of four cores reached 10,200-11,400. The build without forwarding took turns with them, but
+Later runs on nodes of four cores reached 10,200-11,400 as a sum of three generators, and [about 10,000](../docs/performance.md#conditional-writes-import-and-export) with one. The build without forwarding took turns with them, but
 did not finish its counter within the time limit of a run.
 
 Eight mutations cover the rules. The first test of the process id passed without that rule, because the simulator gives
