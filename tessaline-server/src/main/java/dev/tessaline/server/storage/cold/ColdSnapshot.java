@@ -10,6 +10,7 @@ import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.format.ColdFamily;
 import dev.tessaline.server.storage.format.RowCodec;
 import java.lang.ref.WeakReference;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
@@ -75,7 +76,7 @@ public final class ColdSnapshot implements AutoCloseable {
         OptionalInt storedLength = RowCodec.decodeSeparateLength(row);
         int length = storedLength.isPresent() || maxValueBytes >= VersionedValue.MAX_VALUE_BYTES
                 ? storedLength.orElse(0)
-                : rocks.get(family, options, rowKey, new byte[0]) - headerBytes;
+                : readLargeLength(key, rowKey, headerBytes);
         if (length > maxValueBytes) {
             RecordHeader header = RowCodec.decodeHeader(key, row);
             record.setHeader(
@@ -95,6 +96,18 @@ public final class ColdSnapshot implements AutoCloseable {
         } else {
             record.setRecord(decodeLargeValue(key, rocks.get(family, options, rowKey)));
         }
+    }
+
+    /** Returns the length of a value whose record's row lacks it. An export may have compressed the value since. */
+    private int readLargeLength(Key key, byte[] rowKey, int headerBytes) throws RocksDBException {
+        byte[] rowStart = new byte[headerBytes + Integer.BYTES];
+        int rowLength = rocks.get(ColdFamily.LARGE_VALUES.getHandle(families), options, rowKey, rowStart);
+        if (rowLength < rowStart.length) {
+            throw createMissingValueError(key);
+        }
+        return RowCodec.isCompressed(rowStart)
+                ? ByteBuffer.wrap(rowStart).getInt(headerBytes)
+                : rowLength - headerBytes;
     }
 
     /** Returns this thread's array of at least {@code minBytes}. A new one for each row would double the garbage of a read. */

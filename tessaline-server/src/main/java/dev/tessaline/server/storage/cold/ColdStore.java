@@ -326,9 +326,7 @@ public final class ColdStore implements Closeable {
         write(List.of(), checkpoint);
         List<TokenRange> occupiedRanges = new ArrayList<>();
         for (TokenRange range : ranges.getRanges()) {
-            if (!isEmpty(RangeSet.of(range))
-                    || !scan(ScanKind.LARGE_HEADERS, RangeSet.of(range), null, 0)
-                            .complete()) {
+            if (!isEmpty(RangeSet.of(range)) || hasSideRows(RangeSet.of(range))) {
                 occupiedRanges.add(range);
             }
         }
@@ -555,6 +553,16 @@ public final class ColdStore implements Closeable {
         database.write(
                 (rocks, families) -> rocks.deleteFilesInRanges(ColdFamily.RECORDS.getHandle(families), bounds, false));
         return true;
+    }
+
+    /** Such rows outlast their records if a crash follows {@link #tryDeleteFiles}. */
+    private boolean hasSideRows(RangeSet ranges) throws IOException {
+        for (ScanKind<?> kind : List.of(ScanKind.LARGE_HEADERS, ScanKind.PURGE_CANDIDATES, ScanKind.PROMISE_KEYS)) {
+            if (!scan(kind, ranges, null, 0).complete()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void compactFamilies(RocksDB rocks, List<ColumnFamilyHandle> families, TokenRange range)
