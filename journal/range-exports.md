@@ -23,7 +23,7 @@ The ownership protocol, the cursors and the gaps did not change. An export is on
 | **Link the whole files of the last level, and rewrite the rest as an overlay** | Chosen. It works on existing files, and in any cluster. The rest is the upper levels, the log and the files at both ends. Files now end at 32 MiB, so those two are about 5% of a range at 400 nodes (derived). |
 
 The overlay needs the deletions of the upper levels, which no iterator of RocksJava shows. `SstFileReader::NewTableIterator` does, and the library exports it, so `RocksFunctions` calls it by its C++ name. A parser
-of tables in Java would have depended on more of RocksDB's internals. Range tombstones stay invisible, so the tokens of any file that has one are rewritten from a snapshot instead.
+of tables in Java would have depended on more of RocksDB's internals. Range tombstones stay invisible, so the tokens of any file that has one are rewritten from a snapshot instead, unless this process wrote all of them for other ranges.
 
 ## How the receiver adds it
 
@@ -56,14 +56,39 @@ format, but a writer of RocksDB's format.
 The compaction of a range that has left took 4.4 s of CPU for 1.1 GB, more than its export. An erasure now deletes the files within its range at once. That can uncover older rows, so it happens only while the
 tombstone is in the memtable, the erasure is still in the log, and no snapshot is open.
 
+## Results
+
+[docs/performance.md](../docs/performance.md#speed) has the only run on a quiet machine, of the commit "Describe range exports". It waited 20-35 s between moves instead of for the comparisons. Its stream of the same data did not finish in
+the time left, so the only baseline is 0.6.0 on other data: 134-205 MB/s idle, and 17-80 loaded. **No change was measured by itself,** and neither were small clusters nor replacements.
+
+| Target | Result |
+|---|---|
+| 400 MB/s under load | Missed: 135-320. Only an idle leave of small values exceeded it, with 670 MB/s. The limit of a 10 Gbit/s link is about 3,300. |
+| 2 s of CPU per GB | Missed: 7.1-19 when idle, with the compilers, streamed parts and compactions that ran meanwhile |
+| p99 within 10 ms, no failed request | No failure. p99 was 7.4, 8.8, 10.7 and 25 ms. |
+| Within `--memory`, and 1.2 times the space | Reached: 982 of 1,024 MiB, and 1.08 in joins |
+
+We infer three causes from the totals, without a profile. The first two have a change, **whose effect is not measured**:
+
+- The source of a join of small values took 14.5 s per GB, and that of a leave 3.2. One file of level 0 holds the tombstones of an erasure, so it spans the large ranges between the small ones that have already left,
+  whose rows were then all rewritten. `RangeTombstones` now exempts such a file, until a compaction merges it with older ones.
+- Large values are single reads of uncached blobs, on two threads: 8,000 per second. There are now four threads. Reading ahead, or several exports per range, would go further.
+- In leaves, RocksDB refused files because of tombstones that had outlasted the compaction of the returning range, although the receiver's check had passed. Those parts were sent twice.
+
+The benchmark first counted only the slots that the joiner coordinates. The figures use the 14 slots that its token set has. The simulator passed 550 seeds with 8,146 imports, and all five mutations are caught.
+It models an export as atomic, so only `RangeExportTest` covers the overlay.
+
 ## Bugs
 
 - The simulator failed 5 of the first 150 seeds, because a node's first vote deletes the staged files of clones, and took those of exports with them. They now have another directory.
 - A test with late reports exhausted the receiver's heap: it read every value that an older store hid. An export bounds only compressed bytes. Such a load now fails at a few megabytes, and the range is streamed.
+- A purge entry in the receiver's log hid an imported record. Only a recovery could reach that, since other transfers erase the copy first.
+- An export compressed the large values of releases before 0.5.0, whose records have no length. A read took the frame's size for it, and ended the process.
 - RocksDB estimates a range's size in whole blocks, and one block refers to hundreds of blobs. An export of large values was eight times its target until the estimate also used the range's share of the records.
 
 ## Next steps
 
+- Repeat the benchmark against a stream, and profile the source. Find why a compaction leaves the tombstones of an erased range.
 - **Witnesses still compare the whole range afterwards,** since they have no cursor for its new owner. That takes more CPU than the move. A witness that has followed the old owner's log beyond the end of the transfer
   has all that was loaded, so it could start from the position at which the new owner became pending.
 - A range that stays pending for a lap of the receiver's log is streamed from then on, if any of its writes was not overwritten. That affects mainly a replacement in a cluster of one group. Handing off large
