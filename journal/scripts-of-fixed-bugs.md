@@ -49,3 +49,14 @@ Only for H8 does the comparison show that load is the cause. For the other three
 
 - Most scripts ran once, and those that depend on a race can pass by chance.
 - No client of E1's `abandoned-writes-leak-heap` timed out, so that script did not exercise the reset after a timeout. `RetainedHeapTest` covers dropped commands.
+
+## After the cluster port and the temporary file
+
+On commits between 727f4c64 and 6d2b661d, 57 scripts ran again on saturated vCPUs: all of L and W, and those of E1, E2, E4, E5, E7, T2-T6, H2, H3, H14, H15 and H20. None showed its bug, and 52 passed.
+
+| Script | Why its setup failed |
+|---|---|
+| L14 | As above |
+| E1's `moved-retains-large-values`, E4's `redirect-records-exhaust-heap` | They expect the client port in the slot map, and `MOVED` on it. Both pass if they use the [cluster port](cluster-port.md). `RetainedHeapTest` and `RedirectorTest` cover their cases. |
+| T2's `check-stop-of-a-rack-is-malformed` | `init` of 68 nodes on three vCPUs gave up, as above. |
+| T5's `remove-accepts-up-node` | A status document lacked the member, at a load average above 100. |

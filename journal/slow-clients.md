@@ -45,6 +45,7 @@ they finished 3,110 and 3,355 without the file, and 3,706 and 3,416 with it. The
 
 ## What remains
 
+- No test covers a write of the file that fails midway, a failed read, or the padding of unread replies against a connection's limit. A model tester ran a full volume and TLS on real processes.
 - A read that finds an unexpectedly large value still starts again or waits within its deadline. That is memory of running operations, which the file cannot take.
 - An inline command holds 64 KiB from its 4,096th byte on, and is not spilled. Only the stall limit frees that.
 - Uploads that announce a value and then stall are admitted in turn, and each holds its reservation for 0.2-0.4 s.
