@@ -151,7 +151,7 @@ In one run on real processes with 4 KiB of a blob file zeroed, the source restar
 ### The comparison after a rebuild
 
 **This is the next step.** The new copy inherits cursors for its witnesses, but they have none for it, and its log does not report the cloned records. So each compares all keys with it. For 4 M keys that took 37 s and 40 s of CPU,
-ten times the clone's. For 56 M it had not ended after three minutes. We found it only because a benchmark waited for it.
+about 4.5 times the clone's in that run. For 56 M it had not ended after three minutes. We found it only because a benchmark waited for it.
 
 A witness could take a cursor without a scan. The new copy holds nothing beyond what the two witnesses had at known positions, so it could name those with its own position. A witness whose own log and whose cursor for the other
 reach them already has every such record. Catch-ups rely on cursors, so that rule needs the simulator and mutations first.
