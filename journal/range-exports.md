@@ -88,6 +88,8 @@ It models an export as atomic, so only `RangeExportTest` covers the overlay.
 
 ## Next steps
 
+- **An export reads each uncached value of the log by itself,** where a stream overlaps those reads. With 132 MB of log beside 9 MB of tables, `DiskFaultIT` rebuilt in 40 s instead of 12. It may also have slowed the
+  benchmark above. `RangeExporter` should read them in batches. Streaming a range with over 8,192 logged keys and under 1 KiB of tables per such key avoids the export in that test, but was not timed on a quiet machine.
 - Repeat the benchmark against a stream, and profile the source. Find why a compaction leaves the tombstones of an erased range.
 - **Witnesses still compare the whole range afterwards,** since they have no cursor for its new owner. That takes more CPU than the move. A witness that has followed the old owner's log beyond the end of the transfer
   has all that was loaded, so it could start from the position at which the new owner became pending.
