@@ -97,3 +97,5 @@ It models an export as atomic, so only `RangeExportTest` covers the overlay.
   ranges in parts would fix it, and would also bound what a restart repeats.
 - A range that is received again after a restart meets the tombstone of its first part, and is streamed. A large one should wait for the compaction.
 - A file that reached the last level without being rewritten has sequence numbers above 0, and is rewritten by an export.
+
+Commit 4b4cc6f8 streams such a range instead. It is reverted, because its gain was not shown and the tests of exports have not finished on it.

@@ -36,9 +36,6 @@ public record RangeExporter(StoreSnapshot snapshot) {
     /** Bounds the heap that an export takes. */
     private static final int MAX_LOGGED_KEY_COUNT = 1 << 17;
 
-    private static final int NEGLIGIBLE_LOGGED_KEY_COUNT = 8192;
-    private static final int MIN_TABLE_BYTES_PER_LOGGED_KEY = 1024;
-
     /** A key that was written this recently is probably in use, and its first read at the new owner should not wait for the disk. */
     private static final long RECENT_MICROS = TimeUnit.MINUTES.toMicros(1);
 
@@ -47,12 +44,12 @@ public record RangeExporter(StoreSnapshot snapshot) {
     /** The omitted records may take this part of the log, which is taken to be as large at the receiver. */
     private static final int LOG_BYTES_PER_OMITTED_BYTE = 64;
 
-    /** Returns null if {@code range} has less than about {@code minBytes} in the tables, or is mostly in the log. */
+    /** Returns null if {@code range} has less than about {@code minBytes} in the tables. */
     public @Nullable RangeExport createExport(
             long id, TokenRange range, long minBytes, long targetBytes, DiskSpace.Action cancellationCheck)
             throws IOException {
         RecordDatabase records = snapshot.records();
-        if (records.cold().estimateFileBytes(range) < minBytes || isMostlyLogged(range)) {
+        if (records.cold().estimateFileBytes(range) < minBytes) {
             return null;
         }
         snapshot.checkFreeSpace();
@@ -92,17 +89,6 @@ public record RangeExporter(StoreSnapshot snapshot) {
                 Directories.deleteRecursively(file);
             }
         }
-    }
-
-    /** An export reads the values of the log one at a time, possibly from the disk, whereas a stream overlaps those reads. */
-    private boolean isMostlyLogged(TokenRange range) throws IOException {
-        HotStore.TokenRun run = snapshot.records().hot().collectTokens(range, MAX_LOGGED_KEY_COUNT, false);
-        long keyCount = 0;
-        for (; run.tokens().hasNext(); run.tokens().nextLong()) {
-            keyCount++;
-        }
-        return keyCount > NEGLIGIBLE_LOGGED_KEY_COUNT
-                && snapshot.records().cold().estimateFileBytes(run.range()) < keyCount * MIN_TABLE_BYTES_PER_LOGGED_KEY;
     }
 
     private static String getNamePrefix(long id) {
