@@ -425,8 +425,10 @@ class ForwardingTest extends ProposalFixture {
         assertThat(cluster.awaitResult(result)).isEqualTo(2);
     }
 
-    @Test
-    void aForwardedReadEndsAtOnceAfterAPauseOfItsCoordinator() {
+    /** A read starts anew if its process resumes over 1 s past the deadline, and then has one more timeout. */
+    @ParameterizedTest
+    @CsvSource({"2500, 1", "3000, 1800"})
+    void aForwardedReadEndsInTimeAfterAPauseOfItsCoordinator(int pauseMillis, int maxRemainingMillis) {
         contendKey();
         holdRecords(rival, first, second, third);
         var _ = startIncrement(rival);
@@ -435,8 +437,8 @@ class ForwardingTest extends ProposalFixture {
         runFor(3);
         network.partition(List.of(proposer.host));
 
-        proposer.host.pause(Duration.ofSeconds(3));
-        runFor(3001);
+        proposer.host.pause(Duration.ofMillis(pauseMillis));
+        runFor(pauseMillis + maxRemainingMillis);
 
         assertThat(batches).hasSize(1);
         assertThat(result).isCompletedExceptionally();
