@@ -48,6 +48,6 @@ What remains of a saturated loop is flat: 16% in the kernel, 13% in the misses o
 
 ## The slow recovery from overload
 
-With pools, p99 was still above 10 ms 6 s after an overload in three runs of three. We suspected repair, shed slots and the generator's backlog. The logs showed no change of any share.
+With pools, p99 was still above 10 ms 6 s after an overload in three runs of three. We suspected repair, shed slots and the generator's backlog. In two overloads of the new code, no node changed its share; we did not check the other two.
 The cause that we found is the pools: an overload fills them with up to 25,000 objects per loop, and **the next young collection copies them all, however much later it comes.**
 With a heap of 2 GiB, that pause took 33, 39 and 48 ms on the three nodes, 5-16 s after the overload. Without pools, the first pauses after it took 3, 8 and 14 ms (one run each, on nodes of one core). ZGC copies concurrently, so 0.6.0 had no such pause.
