@@ -49,5 +49,13 @@ What remains of a saturated loop is flat: 16% in the kernel, 13% in the misses o
 ## The slow recovery from overload
 
 With pools, p99 was still above 10 ms 6 s after an overload in three runs of three. We suspected repair, shed slots and the generator's backlog. In two overloads of the new code, no node changed its share; we did not check the other two.
-The cause that we found is the pools: an overload fills them with up to 25,000 objects per loop, and **the next young collection copies them all, however much later it comes.**
+One cause was the pools: an overload fills them with up to 25,000 objects per loop, and **the next young collection copies them all, however much later it comes.**
 With a heap of 2 GiB, that pause took 33, 39 and 48 ms on the three nodes, 5-16 s after the overload. Without pools, the first pauses after it took 3, 8 and 14 ms (one run each, on nodes of one core). ZGC copies concurrently, so 0.6.0 had no such pause.
+
+That was not all of it: [the final runs](twice-valkey.md#the-second-attempt) still had single slow seconds after an overload, without any pause above 10 ms.
+
+## On nodes of 4 cores
+
+At 1,000,000 requests/s with `--memory 8g`, each node paused about every 1.2 s, for 2.3 ms at the median and 7.7 at most, and had no marking cycle after its start.
+**We did not time the pools against allocation there.** Our one run of the pools on that machine type lost most of its CPU time to other tenants. Against 0.6.0, the peak is now 22-38% higher; G1 alone had given 24% on another host, with another generator.
+So the gain on 4 cores may be well below that on one. The commit thread, and cache lines that move between cores, were not part of the measurements above.

@@ -3,7 +3,7 @@
 ## Problem
 
 On three nodes of 4 cores and a disk, an independent generator found 0.6.0 about level with Valkey, at twice its CPU time per request. We set four targets, and built `bench rates` to measure them.
-[performance.md](../docs/performance.md#against-valkey-and-060) has the runs.
+[performance.md](../docs/performance.md#against-valkey-and-060) has the runs of the second attempt.
 
 ## Each change by itself
 
@@ -15,7 +15,7 @@ On three nodes of 4 cores and a disk, an independent generator found 0.6.0 about
 | [Minimum turns](light-load.md), measured at 0.35 ms | Not active | Not active | -34% |
 | 2 ms between small commits | Not active | Not active | -16% more |
 
-## The targets
+## The first attempt
 
 | Target | Result | Cause of the miss |
 |---|---|---|
@@ -31,3 +31,22 @@ On three nodes of 4 cores and a disk, an independent generator found 0.6.0 about
   The collector is not the cause: its pauses there had a median of 4-6 ms, and at most 21.
 - The host matters more than any one change. On another, G1 and direct client sockets alone served 404,000-435,000 unpipelined requests/s to a busy-polling C generator, against 313,000-351,000 here.
 - We did not run TLS, proxies or the baseline `820b05a`.
+
+## The second attempt
+
+It [replaced the pools by allocation](allocation.md), and measured warm nodes on a quiet host.
+
+| Target | Result | Cause of the miss |
+|---|---|---|
+| 1,000,000 pipelined requests/s for 10 minutes within 10 ms | **Reached in one run, by 0.1 ms.** | |
+| Twice Valkey in the same run | **Not established.** Valkey failed at 500,000/s in all three runs, and we offered it nothing lower. Its closed-loop peak is 70-80% of ours. | |
+| 500,000/s on over 1,000 connections | **Missed.** 300,000 held in three runs, twice Valkey's 150,000; we tried no rate between 150,000 and 200,000. The peak is 1.6-1.7 times Valkey's. | The peak takes 27-29 µs, of 24 that all 12 cores would have. [The kernel](direct-sockets.md#what-is-left) has about 60% of a loop. |
+| Valkey's CPU time under a light load, with a median under 1 ms | **Missed.** 93-103 µs against 91-97, at 1.2 ms against 1.5-1.7. | [The cost of a turn](light-load.md) |
+| 90% goodput at three times the peak | **Reached:** 93-108% | |
+| Within 10 ms after 5 s | **Missed in two of three runs:** 4.4 s, 5.2 s, and over 6. | No backlog remains: the seconds had a p99 of 8, 8, 10, 11, 8; of 11, 9, 48, 13, 11, 8; and of 6, 8, 12, 29, 15 ms. 70% of the peak is now about 1,000,000/s, at which one second in 13 exceeds 10 ms without any overload. The spikes of 29 and 48 ms are unexplained. |
+
+Next steps:
+
+1. Explain the 15 seconds above 25 ms in the long run, which reached 150-240 ms in a span of 40 s late in the run. No collection took over 8 ms, no share changed, and steal time was 0.1%. We suspect the shared disk; run a plain writer beside the cluster.
+2. Time ba4ddb2b, the last commit with pools, against its successor on nodes of 4 cores.
+3. Offer Valkey 250,000-500,000/s before its peak, and find out why it failed. Time TLS, which we still have not.
