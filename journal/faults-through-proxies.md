@@ -33,7 +33,7 @@ The 546 ms did not recur, and that run's CPUs had waited 129 s for the host's. W
 | 8 MiB of spare ones, discarded likewise | 11, 7, 9 and 7 MB in two slow disks and two pauses | Mean 1.9 ms |
 | 8 MiB, kept (chosen) | 8, 2, 2 and 2 MB | Mean 1.4 ms |
 
-Discarding failed because even a busy loop often finds all its queues idle. Any stall of a quorum still promotes the requests in flight, so full pauses have become rarer, and have not ended.
+Discarding failed because even a busy loop often finds all its queues idle. Any stall of a quorum still promotes the requests in flight, so full pauses have not ended.
 
 | Alternative | Result |
 |---|---|
@@ -51,7 +51,11 @@ Discarding failed because even a busy loop often finds all its queues idle. Any 
 
 A restarted node of two cores did not vote for 17-24 s, since its catch-up shares them with a warm-up that always ran to its limit of 30 s. For that long no hedge can hide a stall of either other replica.
 
-Still to try: the catch-up before the warm-up, `-XX:-ClassUnloadingWithConcurrentMark` for the remarks, and a disk per node.
+**The repetition on the final code was worse in returns and restarts.** The peak had risen to 1,132,000, so it ran at 793,000 requests/s, 88,000 per proxy, on a quiet host. No request failed, and faults of one node cost little.
+But about 65 of its 70 worst spikes had a full pause of a proxy, of 41-88 ms, nearly all while a node was restarting. So the spare copies are not enough. Besides the rate, two things had changed, and we did not separate them:
+requests [are no longer pooled](allocation.md), so every stall promotes those in flight, and the heap has 104 MiB instead of 120. The spikes above 130 ms all had a stall of the disk.
+
+Try first a collector without full pauses for the proxy, or larger survivor spaces, at this rate. Then the catch-up before the warm-up, `-XX:-ClassUnloadingWithConcurrentMark` for the remarks, and a disk per node.
 
 ## A refusal that the comparison found
 
