@@ -18,7 +18,7 @@ A replica catches up with one peer, checks that the two formed a query quorum th
 a quorum scan page by page, reads everything on two nodes. With repair's cursors, the catch-up reads only the peer's latest writes:
 after two backups of 10 GB, the node that we asked had compared no key. The simulator catches the removal of each rule within 500 seeds.
 
-Asking whether cursors can be trusted found a bug in repair ([bugs-repair.md](bugs-repair.md)).
+Asking whether cursors can be trusted found a bug in repair ([bugs-repair.md](bugs/bugs-repair.md)).
 
 The catch-up first compared at the priority of transfers. At 5 KB/s that starved moves in about 2 of 10,000 seeds. Background priority
 fixed one of the two. In the other, the simulated client had piled up reads that never timed out, as the command's do.

@@ -4,9 +4,9 @@
 
 A cluster client reloads its slot map only after `MOVED`, and a plain client fails on one. Neither says which kind it is. Until 0.6.0 a node decided that from
 the keys of each connection: a run of local slots that chance would produce with odds of 2^-34. The odds assumed random keys. A plain client that repeats the keys of a failed
-replica group has no such keys, and three fixes ([H45](bug-H45-retried-keys-look-like-a-cluster-client.md), [H55](bug-H55-retry-connection-unequal-racks.md),
-[H64](bug-H64-retry-connection-at-a-main-coordinator.md)) left a case open. A cluster client with few keys was [never recognized](bug-H30-stranded-cluster-client.md).
-Checksums of commands then had to find the [loops](bug-K33-redirect-loops.md) between nodes whose maps differ.
+replica group has no such keys, and three fixes ([H45](bugs/bug-H45-retried-keys-look-like-a-cluster-client.md), [H55](bugs/bug-H55-retry-connection-unequal-racks.md),
+[H64](bugs/bug-H64-retry-connection-at-a-main-coordinator.md)) left a case open. A cluster client with few keys was [never recognized](bugs/bug-H30-stranded-cluster-client.md).
+Checksums of commands then had to find the [loops](bugs/bug-K33-redirect-loops.md) between nodes whose maps differ.
 
 ## Options
 
@@ -80,5 +80,5 @@ Of 18 edits that each broke one rule in `resp.slots`, `RedirectorTest` caught 8.
 - Such a client that was connected during the upgrade stays on the client ports until it reloads.
 - Two nodes that both shed load or stop, and have not heard so from each other within 0.5 s, can still pass a command back and forth.
 - A waiting command holds up its connection for up to 1 s. If the target has died and the library resends the earlier command to this node, that one runs second.
-- [Libraries still reorder writes](bug-K2-K3-K10-client-reordering.md) when they switch nodes. In 40 changes of the mock's map with about 28,000 keys, and without the exemption for ordered pipelines,
+- [Libraries still reorder writes](bugs/bug-K2-K3-K10-client-reordering.md) when they switch nodes. In 40 changes of the mock's map with about 28,000 keys, and without the exemption for ordered pipelines,
   ioredis left 100-133 stale keys under Redis's rule and 72-96 under limited redirects. node-redis left 9-16 with push messages alone, so those honor the exemption too.

@@ -37,7 +37,7 @@ One node of one core ran a closed loop with `MGET`s, at 11.5 µs per request in 
 | Merging into the frame | 2.8% |
 | Waking the loops | 1.9% |
 
-Nothing else stands out. One item was avoidable: each read checked the age of the [lease on the volume](bug-W13-detached-volume.md) on two clocks. All queries of a batch have arrived before its first read, so one check now serves them.
+Nothing else stands out. One item was avoidable: each read checked the age of the [lease on the volume](bugs/bug-W13-detached-volume.md) on two clocks. All queries of a batch have arrived before its first read, so one check now serves them.
 
 | `StorageBenchmark`, CPU per read in µs, alternating on a busy machine | Before | After |
 |---|---|---|

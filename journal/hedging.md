@@ -35,7 +35,7 @@ Since 0.5.0, hedges also have a budget, and nothing is resent for slowness alone
 Rounds are kept in start order, so one timer per data loop finds those that are due by reading a prefix. It runs only
 while a round is unfinished, which keeps an idle node asleep. Getting this exact took four fixes, all of the same kind:
 something started late and then waited for its first hedge delay before it looked at the deadline
-([bugs-request-path.md](bugs-request-path.md)).
+([bugs-request-path.md](bugs/bugs-request-path.md)).
 
 The query phase gets two thirds of the timeout. A write that fails there was certainly not applied, and one that passes
 has time left for its store. The default of 1.8 s is just below the 2 s socket timeout of Jedis, so that client sees our

@@ -39,7 +39,7 @@ These were decided by argument; only the chosen ones were built.
 | The request id check of the coordinator, as for a client | It records a failed condition as a change, so three jobs on one key can outdate each other's revisions forever (`importsOfOneKeyThatRunInLockstepEndOneAfterTheOther`). After a blind write it answers every resend with `UNCERTAIN`. |
 | No request id; recognize the write by its value and time | An `APPEND` between two attempts hides it, and the resend would undo that. |
 | Date the write when it is applied | The delayed write of a killed import would have a time after the import, which times that enclose the import miss. It has the time of its read instead. |
-| Keep backdating by 3 s | It only kept a job's version below that of a concurrent `SET`. The floor is now apart from the version. Its removal ends the wait at the start of each job, and the 64 MiB read-ahead of [H77](bug-H77-import-stalls-live-export.md). |
+| Keep backdating by 3 s | It only kept a job's version below that of a concurrent `SET`. The floor is now apart from the version. Its removal ends the wait at the start of each job, and the 64 MiB read-ahead of [H77](bugs/bug-H77-import-stalls-live-export.md). |
 | Let a late report below the planned floor count as no conflict | A blind report erases the history, so it could hide a later restore from an ended job. Only clocks would exclude that. |
 
 ## Backups
@@ -53,7 +53,7 @@ A whole restore moves each proposal's version down to the timestamp of its floor
 
 ## Times from before the upgrade
 
-The job times and write times of 0.6.0 were hidden records, which level 5 drops. So `restore --match` refuses earlier times without `--accept-unknown-write-times`. That also covers whole restores by releases before 0.6.0 ([W35](bug-W35-times-miss-whole-restore.md)).
+The job times and write times of 0.6.0 were hidden records, which level 5 drops. So `restore --match` refuses earlier times without `--accept-unknown-write-times`. That also covers whole restores by releases before 0.6.0 ([W35](bugs/bug-W35-times-miss-whole-restore.md)).
 Two cases go beyond the time at which the cluster reached level 5:
 
 - A `SET` above a future report counted as made at that report's time, so the bound is later by the limit on event times.

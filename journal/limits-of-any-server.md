@@ -14,14 +14,14 @@ A model checked each against the code, and looked for a part of the case that th
 The nodes get the same bytes. The same holds for `DEL`, `INCRBY` and `APPEND`, and a condition does not help, since a resent `SET NX` equals a second attempt to take the lock.
 A first copy that runs late equals the command of a client with a longer timeout, until the close of its connection arrives. Only an identity in the command separates them, and an unmodified call has none. `SETNEWER` has one in its event time.
 
-**Checked:** that a visible close is used. [It is](bug-L16-abandoned-write-runs-late.md), also [after a pause](bug-L35-pause-that-stops-the-clocks.md).
+**Checked:** that a visible close is used. [It is](bugs/bug-L16-abandoned-write-runs-late.md), also [after a pause](bugs/bug-L35-pause-that-stops-the-clocks.md).
 
 ## A cluster client has several writes in flight during a change of its map
 
 The client sends `SET k 1` to the former node, changes its map, and sends `SET k 2` to the new one. That node gets exactly what it gets if the first write does not exist, so it must serve it.
 The former node gets the first write at any later time, as from a caller who meant that order. It can run it or redirect it, and either can make it the last. Refusing every write for a slot that has moved keeps the order, and fails calls in each join and restart.
 
-Neither write was awaited, so both orders are linearizable. **Checked:** sending no redirects does not help, since a periodic reload changes the map too. [Two attempts](bug-K2-K3-K10-client-reordering.md) to narrow the window gained nothing beyond chance.
+Neither write was awaited, so both orders are linearizable. **Checked:** sending no redirects does not help, since a periodic reload changes the map too. [Two attempts](bugs/bug-K2-K3-K10-client-reordering.md) to narrow the window gained nothing beyond chance.
 
 ## A write while the clocks of two racks are ahead
 
@@ -31,7 +31,7 @@ The write's floor, up to which reports are ignored, is then too late by some dur
 |---|---|
 | The clocks were D ahead at the write, and are right now. | The clocks were right at the write, and are D behind now. |
 
-All clock readings are equal. Lowering the floor in the second history lets an old report undo a `DEL`, which [an earlier attempt did](bug-L71-L72-writes-under-clocks-that-are-behind.md). So reports get `ERR` until an operator, who knows which history it is, sends `RESETEVENTTIME`.
+All clock readings are equal. Lowering the floor in the second history lets an old report undo a `DEL`, which [an earlier attempt did](bugs/bug-L71-L72-writes-under-clocks-that-are-behind.md). So reports get `ERR` until an operator, who knows which history it is, sends `RESETEVENTTIME`.
 Once cluster time has reached the floor, the record is that of a correct write at that time, and a report with an earlier event time is ignored.
 
 **Checked:** whether the error could outlast the floor. A node could mark each key whose floor it sees ahead. But it may see none, as when the cluster is stopped meanwhile, and the mark would also refuse the ordinary late reports of the second history for good. It would turn some ignored reports into errors, and apply none.
@@ -49,14 +49,14 @@ The nodes see the same clocks and commands. No write lowers a floor, so this adm
 ## Two racks are restored from snapshots together
 
 A range must take writes while one rack is down, so such a write is on two disks. After both are restored and their machines have rebooted, every disk and message equals that of a power loss at the time of the snapshots.
-That must be served without an operator. Nothing holds the write, so no rule could return it either ([K9](bug-K9-two-racks-rolled-back.md)).
+That must be served without an operator. Nothing holds the write, so no rule could return it either ([K9](bugs/bug-K9-two-racks-rolled-back.md)).
 
 **Checked:** whether the loss is at least reported when a trace survives. A restart proof, or a running peer that has seen a later log position, makes the node stale, and the range then waits for `recover`.
 A peer is asked only at the start, so one that is down then reports nothing later. Asking it before the first vote would turn some silent losses into refusals. It would also refuse the common case in which that peer has every write, and it cannot cover a snapshot from after the peer's failure. It was not built.
 
 ## One rack is down, and all clocks of the others pause
 
-The two racks have the clocks, disks and messages of a run without the pause, which must be served. A correction of one rack's wall clocks equals a jump of those clocks, which must change no answer ([K4](bug-K4-two-racks-paused.md)).
+The two racks have the clocks, disks and messages of a run without the pause, which must be served. A correction of one rack's wall clocks equals a jump of those clocks, which must change no answer ([K4](bugs/bug-K4-two-racks-paused.md)).
 Keys then expire late, and a write gets too early a floor, as under clocks that are behind. Conditional writes rest on no clock, and stay linearizable.
 
 **Checked:** the other sources of time. Senders' event times may be wrong by any amount, and the remembered time and the boot clock stop too. A pause of only one of the two racks is [noticed](../docs/time.md#other-clock-faults).
@@ -67,7 +67,7 @@ Keys then expire late, and a write gets too early a floor, as under clocks that 
 |---|---|
 | All three nodes crash. A and B restart a second later. | The machines of A and B pause. A's volume is confirmed on another machine, and takes a write with C. Both die, the paused machines resume, and A gets a snapshot from before the move. |
 
-A and B have the same disks, proofs and clocks, and the write is only on nodes that never answer. `--require-both-witnesses` refuses both; [K1](bug-K1-paused-former-machine.md) has the cost.
+A and B have the same disks, proofs and clocks, and the write is only on nodes that never answer. `--require-both-witnesses` refuses both; [K1](bugs/bug-K1-paused-former-machine.md) has the cost.
 
 **Checked:** whether the code needs both pauses. **It did not.** With only A's machine paused, B's clocks show the pause, and 0.6.0 still served the old value in two cases:
 
@@ -80,7 +80,7 @@ Both failed `STALE_QUORUM` in `DisputedProofScenarioTest` before the fix. A node
 
 ### A running process is paused
 
-If the pause stops A's *process* with its machine, no start compares any clocks. Its [lease on the disk](bug-W13-detached-volume.md) was measured by the stopped clocks, so it answered reads from memory for up to 30 s after it resumed.
+If the pause stops A's *process* with its machine, no start compares any clocks. Its [lease on the disk](bugs/bug-W13-detached-volume.md) was measured by the stopped clocks, so it answered reads from memory for up to 30 s after it resumed.
 If B had been cut off while the volume ran elsewhere, A and B returned old values. Reading the code found this. The simulator had no lease; with one, `DetachedVolumeScenarioTest` failed `P2_FRESH_READ`.
 
 **Fix.** From feature level 5, each batch of queries and each scan carries its coordinator's time, as their replies already did. `LeaseGuard` ends the lease before it handles either, if that time is newly ahead by over 0.5 s, or if the local time has stepped by as much.
@@ -105,4 +105,4 @@ So does the guard of a data loop that has handled no query since an earlier step
 
 Two sets of blank nodes have the same name and seeds of their own, and `--expect` counts one set. Each sees exactly what a complete new cluster sees, for which `init` must succeed. Nodes with the same seeds found at most one cluster, since `init` needs most of them.
 
-**Checked:** the other cases of [K12](bug-K12-blank-node-trusts-one-seed.md). Their argument assumed that the name is optional, so they are now fixed by requiring it. Two clusters with *one* name and one secret remain alike to a blank node.
+**Checked:** the other cases of [K12](bugs/bug-K12-blank-node-trusts-one-seed.md). Their argument assumed that the name is optional, so they are now fixed by requiring it. Two clusters with *one* name and one secret remain alike to a blank node.

@@ -16,7 +16,7 @@ None of the rejected alternatives was built, so only the result below is measure
 | Checking values | Each byte is a function of run, key and write id | Storing the values takes as much memory as the data set. |
 | Value content | Slices of 4 MiB of random telemetry text | Random bytes defeat compression, and one template compresses to nothing. |
 | Collector | ZGC | A pause in the generator would count as server latency. |
-| Failed requests | Ranked above every success, and printed as `failed` | Left out, they would make an overloaded server look fast. Counted as 60 s, as until 0.6.0, they were [taken for slow requests](bug-H87-redirects-and-a-slow-request-in-churn.md). |
+| Failed requests | Ranked above every success, and printed as `failed` | Left out, they would make an overloaded server look fast. Counted as 60 s, as until 0.6.0, they were [taken for slow requests](bugs/bug-H87-redirects-and-a-slow-request-in-churn.md). |
 
 ## Result
 

@@ -5,7 +5,7 @@ The [cluster port](cluster-port.md) later kept the three invariants, replaced mo
 ## Problem
 
 One `MOVED` names one slot and one node, and a command on several slots has no single right node. Three bugs came from redirecting it anyway:
-[L31](bug-L31-redirected-command-on-several-slots.md), [L52](bug-L52-redirect-overwrites-target.md) and the storm [H87](bug-H87-redirects-and-a-slow-request-in-churn.md).
+[L31](bugs/bug-L31-redirected-command-on-several-slots.md), [L52](bugs/bug-L52-redirect-overwrites-target.md) and the storm [H87](bugs/bug-H87-redirects-and-a-slow-request-in-churn.md).
 Each fix had caused the next bug.
 
 ## Decision

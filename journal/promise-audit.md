@@ -20,7 +20,7 @@ The two orders that they find may differ, so a history that breaks only both rul
 | One in 19,000 calls without a fault is a conditional write that gets `UNCERTAIN`. | It lost a race, and a report whose event time is ahead erased the history. | Documented. The audit accepts exactly these, also for `DEL`, which 0.6.0 served. |
 | A `SET` and a `GET` failed with such a write. Two `DEL`s got `UNCERTAIN` on keys without reports. | The first two shared its batch. Each `DEL` took over 100 ms, longer than a ballot's lead, and a `SET` followed. | **Open.** The audit fails on these. |
 | `backups` found one key without a legal order. | The audit's model was wrong. The backup copied an expiring value, which `SET GET` replaced in the source, and which then expired in the restored cluster. | Such an absence is no longer a read of the source. |
-| `clock-jumps` failed on refused reports. | The scenario was wrong. | [H88](bug-H88-refused-reports-after-clock-jumps.md) |
+| `clock-jumps` failed on refused reports. | The scenario was wrong. | [H88](bugs/bug-H88-refused-reports-after-clock-jumps.md) |
 
 Three runs while the traffic was developed are not in the results. Two of `clock-jumps` showed H88 and the first two rows. One of `moves`, with eleven nodes on three vCPUs, timed out in its export. None had a wrong answer.
 
@@ -540,7 +540,7 @@ and a power loss without `O_DSYNC` (22,488).
 | 1 | One connection ended a 2g node with a heap overflow: small reads, then 110 pipelined reads of 8 MiB. At 128m an export ended two nodes in two racks. | Read sizes were only estimated from earlier reads. | A query now bounds its reply (3a2fb19). |
 | 2 | 48 clients with large values ended a node, at 128m and 512m. | Large peer frames had no bound over all connections. | `LargeFrameBudget` |
 | 3 | A command above a quarter of the heap got `TRYAGAIN` forever. | Its limit ignored the budget. | `ERR` (afe9bf2) |
-| 4 | By reading: a late store could be logged over a newer record. | A checkpoint between two lookups of a key; see [bugs-storage.md](bugs-storage.md). | Proved by `StateLoaderTest`, and fixed |
+| 4 | By reading: a late store could be logged over a newer record. | A checkpoint between two lookups of a key; see [bugs-storage.md](bugs/bugs-storage.md). | Proved by `StateLoaderTest`, and fixed |
 | 5 | `status` looked healthy with a full disk. | Such a node still votes. | `disk_refuses_writes` (ad5d9d7) |
 | 6 | Without a quorum, the last of 64 pipelined reads on a new connection failed after 9.6 s. | The read window began at eight and grew only on success, and a deadline starts with its command. | Failures widen it: 2.4 s for 64 reads, 3.6 s for 1,000. That was still above the timeout, and was fixed later; see [client-protocol.md](client-protocol.md). |
 | 7 | Repeating `SETNEWER ... PX` brought back 20 of 40 expired keys, although it was called idempotent. | The version hashes the absolute expiry. | Fixed later; see [setnewer-and-expiry.md](setnewer-and-expiry.md) |

@@ -87,4 +87,4 @@ Tables with many promises were not timed under blind writes; `PromiseFilterTest`
 
 `StorageModelTest` and `KilledProcessTest` compare random prepares, accepts, purges, loads, restarts and torn writes with a map that uses `VersionedValue.mergeInto`. `PromiseStorageTest` and `PromiseFilterTest` are directed.
 The model's first failure was its own: it drew a ballot below `Version.NONE`, which no coordinator can. Eleven of twelve mutations of the new code failed a test; the twelfth, in the check of a base in the
-tables, got a test of its own. The test of the largest record found [an older bug](bug-early-flush-return.md).
+tables, got a test of its own. The test of the largest record found [an older bug](bugs/bug-early-flush-return.md).

@@ -63,7 +63,7 @@ read and write p99, and server CPU per request.
 
 ## The worst untuned case: large values
 
-1 MiB values first collapsed under load, then exhausted the heap ([bugs-request-path.md](bugs-request-path.md)). After
+1 MiB values first collapsed under load, then exhausted the heap ([bugs-request-path.md](bugs/bugs-request-path.md)). After
 those fixes, a profile showed G1 running marking cycles all the time, because each value was a humongous object. Regions of
 8 MiB raised three one-core nodes from 434, 444 and 414 requests/s to 555, 628 and 536, alternated. ZGC gave 445. What
 remains is mostly copying: a value is copied about four times per node.

@@ -17,15 +17,15 @@ Release 0.7.0 replaces the reservations of jobs and the path of `DEL`, so any of
 | T | 16 | 14 | One each of T2 and T8 |
 | H | 36 | 34 | One of H3, and H8 |
 
-The two scripts of [H22](bug-H22-leave-commands-saturate-receivers.md) need a whole machine, and did not run.
-Three scripts of bugs that 0.7.0 fixes also pass: the redirect loop of `MGET`, the [withdrawn claim](bug-H86-withdrawn-claim-deposes-restarted-owner.md), and the [full standard error](blocked-log.md).
+The two scripts of [H22](bugs/bug-H22-leave-commands-saturate-receivers.md) need a whole machine, and did not run.
+Three scripts of bugs that 0.7.0 fixes also pass: the redirect loop of `MGET`, the [withdrawn claim](bugs/bug-H86-withdrawn-claim-deposes-restarted-owner.md), and the [full standard error](blocked-log.md).
 
 ## Scripts that need an adaptation
 
 | Bug | Script | Why it does not apply as written | Adaptation, with which it passes | The test that covers its case |
 |---|---|---|---|---|
-| [L14](bug-L14-failed-sync-of-a-load.md) | `failed-sync-of-a-load-discards-records` | Since 0.6.0, RocksDB names its tables through a descriptor, so the shim injects no error. | The shim resolves the target of `link` with `realpath`. | The `FAILED_SYNC_OF_A_LOAD` cases of `IoErrorTest`; `DiskFaultTest.keepsItsRecordsIfTheFileOfALoadIsDeleted` |
-| [H4](bug-H4-hangs-during-an-upgrade.md) | `upgrade-loop-never-starts` | It upgrades from 0.4.0, and a [rolling upgrade](upgrade-to-level-5.md) now needs 0.6.0. | The old release is 0.6.0. | `UpgradeIT.loopOfTheManualUpgradesEveryNode` |
+| [L14](bugs/bug-L14-failed-sync-of-a-load.md) | `failed-sync-of-a-load-discards-records` | Since 0.6.0, RocksDB names its tables through a descriptor, so the shim injects no error. | The shim resolves the target of `link` with `realpath`. | The `FAILED_SYNC_OF_A_LOAD` cases of `IoErrorTest`; `DiskFaultTest.keepsItsRecordsIfTheFileOfALoadIsDeleted` |
+| [H4](bugs/bug-H4-hangs-during-an-upgrade.md) | `upgrade-loop-never-starts` | It upgrades from 0.4.0, and a [rolling upgrade](upgrade-to-level-5.md) now needs 0.6.0. | The old release is 0.6.0. | `UpgradeIT.loopOfTheManualUpgradesEveryNode` |
 | H4 | `full-disk-cannot-leave-during-upgrade` | The same | The same | `FeatureLevelTest.restartedMemberWithAFullDiskCanLeaveBeforeTheLevelRises` |
 | H4 | `replace-waits-silently-during-upgrade` | The same | The same | `ReplacementTest.replacementDuringAnUpgradeProceeds` and `replacementWhosePredecessorIsNeverAskedToLeaveIsReported` |
 | H4 | `last-old-node-never-finishes-leave` | The same | The same | `FeatureLevelTest.lastOldMemberBlocksTheLevelUntilItHasStoppedAfterItsLeave` |
@@ -38,10 +38,10 @@ These four failed while the ten vCPUs were saturated. No script, limit or produc
 
 | Bug | Script | First run | Later runs | The test that covers its case |
 |---|---|---|---|---|
-| [H3](bug-H2-H3-waits-and-deadlines.md) | `late-error-in-operation-window` | The slowest errors of its two rounds took 2.65 and 3.08 s; the limit is 2.5 s. | Both releases at once, under load: 2.45 and 1.93 s, against 2.34 and 1.95 s for 0.6.0. | `WaitingRequestTest` |
-| [H8](bug-H8-silent-peers-take-frame-budget.md) | `silent-rack-takes-frame-budget` | 12 of 60 writes failed, and five more before the fault. | Both releases at once, under load: 3 of 64 failed, against 18 of 51 for 0.6.0. Alternated twice without other large runs: 0 of 112 in all four. | `PeerConnectionTest.silentPeersLeaveRoomForALargeFrameToAHealthyOne` |
-| [T2](bug-T2-check-stop-over-http.md) | `check-stop-of-a-rack-is-malformed` | In the setup, `init` of 68 nodes gave up on one founder after over 90 s. | Alone, it passed in 27 s. 0.6.0 was not run. | `HttpServerTest.pathCanNameAWholeRack` |
-| [T8](bug-T8-commands-return-early.md) | `confirm-disk-returns-early` | In the setup, `status` did not ask for `confirm-disk` within 25 s of a node's start. | It passed twice, and once on 0.6.0, with 38 s until the confirmation in all three. | `DiskConfirmationScenarioTest.leavingNodeIsNotReadyUntilItsConfirmationTakesEffect` |
+| [H3](bugs/bug-H2-H3-waits-and-deadlines.md) | `late-error-in-operation-window` | The slowest errors of its two rounds took 2.65 and 3.08 s; the limit is 2.5 s. | Both releases at once, under load: 2.45 and 1.93 s, against 2.34 and 1.95 s for 0.6.0. | `WaitingRequestTest` |
+| [H8](bugs/bug-H8-silent-peers-take-frame-budget.md) | `silent-rack-takes-frame-budget` | 12 of 60 writes failed, and five more before the fault. | Both releases at once, under load: 3 of 64 failed, against 18 of 51 for 0.6.0. Alternated twice without other large runs: 0 of 112 in all four. | `PeerConnectionTest.silentPeersLeaveRoomForALargeFrameToAHealthyOne` |
+| [T2](bugs/bug-T2-check-stop-over-http.md) | `check-stop-of-a-rack-is-malformed` | In the setup, `init` of 68 nodes gave up on one founder after over 90 s. | Alone, it passed in 27 s. 0.6.0 was not run. | `HttpServerTest.pathCanNameAWholeRack` |
+| [T8](bugs/bug-T8-commands-return-early.md) | `confirm-disk-returns-early` | In the setup, `status` did not ask for `confirm-disk` within 25 s of a node's start. | It passed twice, and once on 0.6.0, with 38 s until the confirmation in all three. | `DiskConfirmationScenarioTest.leavingNodeIsNotReadyUntilItsConfirmationTakesEffect` |
 
 Only for H8 does the comparison show that load is the cause. For the other three it is an inference: the failure did not recur, and the scripts delete the logs of their nodes.
 

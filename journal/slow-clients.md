@@ -4,7 +4,7 @@
 
 The client buffers reserved predicted sizes, and a slow client could hold them for a minute. Each resulting deadlock or starvation had got an exception: an exemption for slow readers,
 a queue of blocked readers, a count of what had overtaken the first waiter, upload rates, and the splitting of padded arrays. Four known issues remained, and two of the fixes had caused the next bug
-([H61](bug-H61-slow-readers-fill-the-buffers.md), [H62](bug-H62-large-command-starves.md), [H75](bug-H75-slow-upload-blocks-others.md), [H81](bug-H81-uploads-starve-a-large-command.md)).
+([H61](bugs/bug-H61-slow-readers-fill-the-buffers.md), [H62](bugs/bug-H62-large-command-starves.md), [H75](bugs/bug-H75-slow-upload-blocks-others.md), [H81](bugs/bug-H81-uploads-starve-a-large-command.md)).
 All have one cause: a waiter depended on another client.
 
 ## Options

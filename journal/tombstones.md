@@ -46,7 +46,7 @@ wrong would delete every expiring key of its ranges in the background.
 
 ## What the reasoning missed
 
-Queries need the fence too: see the `GET` row of [bugs-repair.md](bugs-repair.md). Random schedules found it after about 2,800
+Queries need the fence too: see the `GET` row of [bugs-repair.md](bugs/bugs-repair.md). Random schedules found it after about 2,800
 seeds, with both delays near zero.
 
 ## Do the tests notice a broken rule?

@@ -127,7 +127,7 @@ Nodes of 1g reached 1,464 MiB. It was neither a leak nor the clone. A witness at
 | Change | Effect, in single runs |
 |---|---|
 | Two arenas | A witness with small values peaked at 1,219 MiB. Four arenas and a trim every 5 s gave 1,226, so there is no periodic trim, whose locks would stall reads. |
-| Storage gets what 704 MiB for the JVM leave, and at least 320 MiB | 915-926 MiB. This reverses [K44](bug-K44-default-memory-exceeds-container.md), but only between 512m and 1.9g. |
+| Storage gets what 704 MiB for the JVM leave, and at least 320 MiB | 915-926 MiB. This reverses [K44](bugs/bug-K44-default-memory-exceeds-container.md), but only between 512m and 1.9g. |
 | One trim after an installation, and one after the warm-up | A receiver of 2g with a full source log peaked at 1,994 MiB instead of 2,047. |
 | Change files are deleted once they are applied | In the same runs, 1.00 times the space of the files instead of 1.42 |
 

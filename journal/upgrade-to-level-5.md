@@ -53,7 +53,7 @@ of level 4, so a new initiator would have created a level 5 cluster with a found
 A new replica does not raise its reservation fence. So a job of 0.6.0 fails on a key that needs one, once two of its replicas are upgraded.
 With one upgraded replica, both others have the fence, and every later quorum sees it.
 
-The reproduction scripts of [H4](bug-H4-hangs-during-an-upgrade.md) start a cluster of 0.4.0, which this release refuses. They no longer apply in that form, and pass with 0.6.0 as the old release.
+The reproduction scripts of [H4](bugs/bug-H4-hangs-during-an-upgrade.md) start a cluster of 0.4.0, which this release refuses. They no longer apply in that form, and pass with 0.6.0 as the old release.
 
 | Script | The test that covers its case |
 |---|---|

@@ -473,7 +473,7 @@ public final class ColdStore implements Closeable {
             adjustWriteRate(rocks, families);
             try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
                 // While an automatic flush runs, RocksDB may stop waiting once that has ended. See
-                // journal/bug-early-flush-return.md.
+                // journal/bugs/bug-early-flush-return.md.
                 do {
                     rocks.flush(options, families);
                 } while (rocks.getAggregatedLongProperty("rocksdb.num-immutable-mem-table") > 0);
