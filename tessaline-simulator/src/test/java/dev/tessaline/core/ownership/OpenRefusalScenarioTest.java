@@ -13,7 +13,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** States in which enough intact replicas run, and the cluster still waits. The README lists them as known issues. */
+/** States in which enough intact replicas run, and the cluster still waits. docs/known-issues.md lists them. */
 class OpenRefusalScenarioTest {
     private final OwnershipScenario scenario = new OwnershipScenario(6);
     private final SimulatedCluster cluster = scenario.cluster;
