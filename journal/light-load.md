@@ -42,7 +42,7 @@ A loop batches while it has 2,000 of those per second, and at most a quarter as 
 
 - A multiplexed connection with an open-loop load looks like a closed loop, and is not batched. Neither are the requests of proxies.
 - A sequential client beside such a load is slowed by the peers' turns, even if its own loop stops batching.
-- A node that batches looks about twice as slow as peers that do not, which would make it shed slots. We found that by reading `Fitness`. `LoadSampler` now discounts 2 ms.
+- A node that batches looks about twice as slow as peers that do not, which would make it shed slots. We found that by reading `RelativeLatency`. `LoadSampler` now discounts 2 ms.
 
 ## Not built: fewer active loops
 

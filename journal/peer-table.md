@@ -26,7 +26,7 @@ probe has timed out within the last 10 s. So a pause of the observer restarts th
 
 - **`ReplicaProbe`.** `check-stop` needs evidence that is newer than its request, and observed by other nodes. A table of this node's past observations is neither.
 - **`DisconnectedPeers` and `PeerProbe`.** Data loops write and read them by address, also in a proxy, and they only hint. In the table they would need locks.
-- **`Fitness` and `SlowNodeFinder`.** One compares a node with its replicas every second to steer slots; the other names a cause for a person, cluster-wide.
+- **`RelativeLatency` and `SlowNodeFinder`.** One compares a node with its replicas every second to steer slots; the other names a cause for a person, cluster-wide.
 
 ## Wrong guesses
 

@@ -9,7 +9,7 @@
 | | It then allowed a write-time record for every key with a report. | While at most one rack's clocks are wrong, it allows one only if the key or its reservation has been ahead of true time. A date may stay only in a run with timestamps far in the future. |
 | K60 | Three bugs of throttled comparisons were kept as bare seeds, which any change of the protocol sends elsewhere. | `ThrottledComparisonTest` has a scenario for each of their two causes, and fails with either fix removed. The seeds still run. |
 | | The seeds with an upgrade were split between the formats of 0.4.0 and 0.5.0, which halved the runs from 0.4.0. | Each of them runs from both. |
-| K66 | No test reached the race in which appends overwrite entries during the search for a page's end. | `ChangeFeedTest` runs the appends before each read of the search in turn. It fails without the fix. |
+| K66 | No test reached the race in which appends overwrite entries during the search for a page's end. | `ChangeLogServerTest` runs the appends before each read of the search in turn. It fails without the fix. |
 | K69 | No test caught a write-back that carries the highest replicated round of its query. | `DelayedStoreTest` sets the rounds directly, and fails with that mutation. Whole clusters do not reach the case, because a query already rejects a reply from before a purge. |
 
 The rules of K60, K66 and K69 are in `mutations.toml`. The warm-up's fixes for ports and free space, which K69 also lists, already had unit tests. The server's admission, which K59 also lists, is still tested only outside the simulator.

@@ -6,7 +6,7 @@
 
 **Cause.** A recovery asked only the 16 nearest nodes of each rack. A node whose tokens have changed is not near its old ranges.
 
-**Fix.** Each recovering node asks every member once which ranges it holds (`CopyCensus`), waits for all answers, and adds the holders to its search. Below feature level 4 it asks every member about each range.
+**Fix.** Each recovering node asks every member once which ranges it holds (`CopyLocator`), waits for all answers, and adds the holders to its search. Below feature level 4 it asks every member about each range.
 
 `OwnerLocator` also limits its search, to 64 nodes. That cannot lose a copy: a takeover needs both voting witnesses, and an owner that votes contacts its target itself.
 

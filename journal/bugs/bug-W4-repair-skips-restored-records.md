@@ -4,7 +4,7 @@
 
 **Symptom.** Keys were deleted, purged and partly restored with no restart in between. After `abandon-restore`, one majority had 122 of 4,000 keys and another 2,757.
 
-**Cause.** `ChangeFeed` remembers the fingerprints of recent local writes, and a hit means that the node has that write or a later one. A purge makes that false, which
+**Cause.** `ChangeLogServer` remembers the fingerprints of recent local writes, and a hit means that the node has that write or a later one. A purge makes that false, which
 is harmless only while the write cannot return. A restore repeats it, so the other replicas moved their cursors past the loaded records without fetching them.
 
 **Fix.** A node forgets its local writes when it records the start of a restore. Every member does that before any loads, and no purge runs until the end.

@@ -9,7 +9,7 @@ import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ownership.message.OwnershipRpc;
-import dev.tessaline.core.ownership.peer.CopyCensus;
+import dev.tessaline.core.ownership.peer.CopyLocator;
 import dev.tessaline.core.ownership.peer.DescriptorExchange;
 import dev.tessaline.core.ownership.peer.RangeClient;
 import dev.tessaline.core.ownership.peer.RangeServer;
@@ -81,7 +81,7 @@ public final class OwnershipService {
             RangeCommitter committer,
             StatusReporter reporter,
             DelayedConfirmation confirmation,
-            CopyCensus census) {}
+            CopyLocator locator) {}
 
     public OwnershipService(
             OwnershipSettings settings,
@@ -161,8 +161,8 @@ public final class OwnershipService {
         RangeClient client = new RangeClient(context, table, committer, rpc);
         DelayedConfirmation confirmation = new DelayedConfirmation(context, table, committer);
         StatusReporter reporter = new StatusReporter(context, table, committer, publishedRanges, confirmation);
-        CopyCensus census = new CopyCensus(context, rpc);
-        components = new Components(process, mode, table, committer, reporter, confirmation, census);
+        CopyLocator locator = new CopyLocator(context, rpc);
+        components = new Components(process, mode, table, committer, reporter, confirmation, locator);
 
         restoreRanges(table, committer.getDurableRecords(), mode);
         table.updateRanges(lostRanges, range -> {
@@ -173,7 +173,7 @@ public final class OwnershipService {
                 salvagedRanges, range -> range.setRecord(range.getRecord().withHoldsData(true)));
 
         committer.setReconciler(new RangeReconciler(
-                context, table, committer, client, census, rangeTransfer, membershipControl)::reconcileRanges);
+                context, table, committer, client, locator, rangeTransfer, membershipControl)::reconcileRanges);
         committer.runAfterCommit(onDurable);
         new DisputedProof(context, table, committer, confirmation).startVerification(mode);
         if (settings.diskTrust() == DiskTrust.ALWAYS) {
@@ -262,7 +262,7 @@ public final class OwnershipService {
         RangeSet targetRanges = ranges.intersect(
                 clusterView.getTokenMap().getTargetRanges(components.process().node()));
         if (!targetRanges.isEmpty()) {
-            components.census().reset();
+            components.locator().reset();
         }
         components.table().updateRanges(targetRanges, range -> range.getWork().requestRecovery(processes));
         components.committer().requestCycle();

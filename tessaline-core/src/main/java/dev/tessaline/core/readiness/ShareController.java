@@ -3,7 +3,7 @@ package dev.tessaline.core.readiness;
 import dev.tessaline.core.ring.SlotReport;
 
 /**
- * Turns one {@link Fitness} per second into the share of its usual load that a node accepts. The share changes in a few steps,
+ * Turns one {@link RelativeLatency} per second into the share of its usual load that a node accepts. The share changes in a few steps,
  * because each one is gossiped and makes clients reload their maps. Not thread-safe.
  *
  * <p>A node without load may look fit only for that reason. So after each failed increase, it waits longer for the next.
@@ -28,7 +28,7 @@ final class ShareController {
     private long sampleCount;
     private long lastChangeSample;
     private long nextIncreaseSample;
-    private int unfitCount;
+    private int degradedCount;
     private int usableCount;
     private int backoffSamples = MIN_BACKOFF_SAMPLES;
     private boolean decreasing;
@@ -60,40 +60,42 @@ final class ShareController {
         return hadFullShare || sampleCount >= WARM_UP_SAMPLES;
     }
 
-    /** Returns whether the last samples were unfit, but too few to act on. */
+    /** Returns whether the last samples were degraded, but too few to act on. */
     boolean isAwaitingConfirmation() {
-        return unfitCount > 0 && unfitCount < getRequiredUnfitCount();
+        return degradedCount > 0 && degradedCount < getRequiredDegradedCount();
     }
 
-    void addSample(Fitness fitness) {
+    void addSample(RelativeLatency relativeLatency) {
         sampleCount++;
-        disconnected &= fitness == Fitness.DISCONNECTED;
+        disconnected &= relativeLatency == RelativeLatency.DISCONNECTED;
         if (level == FULL_LEVEL && sampleCount - lastChangeSample > backoffSamples) {
             backoffSamples = MIN_BACKOFF_SAMPLES;
         }
-        unfitCount = fitness.isUnfit() ? unfitCount + 1 : 0;
-        usableCount = fitness.compareTo(Fitness.MUCH_SLOWER) >= 0 ? 0 : usableCount + 1;
-        if (unfitCount >= getRequiredUnfitCount()) {
-            decreaseShare(fitness);
-        } else if (!fitness.isUnfit() && level < FULL_LEVEL) {
-            increaseShare(fitness);
+        degradedCount = relativeLatency.isDegraded() ? degradedCount + 1 : 0;
+        usableCount = relativeLatency.compareTo(RelativeLatency.MUCH_SLOWER) >= 0 ? 0 : usableCount + 1;
+        if (degradedCount >= getRequiredDegradedCount()) {
+            decreaseShare(relativeLatency);
+        } else if (!relativeLatency.isDegraded() && level < FULL_LEVEL) {
+            increaseShare(relativeLatency);
             failing &= level == 0 && usableCount < MAX_FAILING_SAMPLES;
         }
     }
 
-    private int getRequiredUnfitCount() {
+    private int getRequiredDegradedCount() {
         return level == FULL_LEVEL ? SAMPLES_BEFORE_FIRST_DECREASE : SAMPLES_PER_CAUTIOUS_STEP;
     }
 
-    private void decreaseShare(Fitness fitness) {
-        failing |= fitness == Fitness.FAILING;
-        disconnected = fitness == Fitness.DISCONNECTED;
-        int stepCount = isFailing() || fitness == Fitness.FAR_SLOWER ? level : countDecreaseSteps(fitness);
+    private void decreaseShare(RelativeLatency relativeLatency) {
+        failing |= relativeLatency == RelativeLatency.FAILING;
+        disconnected = relativeLatency == RelativeLatency.DISCONNECTED;
+        int stepCount = isFailing() || relativeLatency == RelativeLatency.FAR_SLOWER
+                ? level
+                : countDecreaseSteps(relativeLatency);
         if (level == 0 || stepCount == 0) {
             return;
         }
         // Load does not cause a partition, so the node may return as soon as that has healed.
-        if (fitness != Fitness.DISCONNECTED) {
+        if (relativeLatency != RelativeLatency.DISCONNECTED) {
             if (!decreasing && sampleCount > WARM_UP_SAMPLES) {
                 backoffSamples = Math.min(MAX_BACKOFF_SAMPLES, backoffSamples * BACKOFF_FACTOR);
             }
@@ -102,12 +104,12 @@ final class ShareController {
         changeLevel(-stepCount);
     }
 
-    private void increaseShare(Fitness fitness) {
-        if (fitness == Fitness.MUCH_FASTER && !failing) {
+    private void increaseShare(RelativeLatency relativeLatency) {
+        if (relativeLatency == RelativeLatency.MUCH_FASTER && !failing) {
             changeLevel(1);
         } else if (sampleCount >= nextIncreaseSample) {
             changeLevel(
-                    switch (fitness) {
+                    switch (relativeLatency) {
                         case IDLE -> backoffSamples == MIN_BACKOFF_SAMPLES ? FULL_LEVEL : 1;
                         case INDISPENSABLE -> 0;
                         case SLIGHTLY_SLOWER -> countCautiousSteps();
@@ -117,8 +119,8 @@ final class ShareController {
     }
 
     /** A small overload also builds a long queue, so the first decrease gets the time to take effect. */
-    private int countDecreaseSteps(Fitness fitness) {
-        if (fitness != Fitness.MUCH_SLOWER) {
+    private int countDecreaseSteps(RelativeLatency relativeLatency) {
+        if (relativeLatency != RelativeLatency.MUCH_SLOWER) {
             return countCautiousSteps();
         }
         return 2 * SHARES[level] > SlotReport.FULL_SHARE ? 2 * countCautiousSteps() : 2;

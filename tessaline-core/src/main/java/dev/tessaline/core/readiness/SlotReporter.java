@@ -190,7 +190,7 @@ public final class SlotReporter implements SlotReports {
     }
 
     private void applyResponses(Set<Member> peers, List<MemberPoll.Response<LoadSample>> responses) {
-        Fitness fitness = Fitness.compare(
+        RelativeLatency relativeLatency = RelativeLatency.compare(
                 sample,
                 responses.isEmpty()
                         ? 0
@@ -200,7 +200,7 @@ public final class SlotReporter implements SlotReports {
         responses.forEach(response -> silentPeers.remove(response.member()));
         peerTable.recordLoadPoll(silentPeers);
         int previousShare = controller.getShare();
-        if (fitness == Fitness.DISCONNECTED && !disconnected) {
+        if (relativeLatency == RelativeLatency.DISCONNECTED && !disconnected) {
             // An idle node notices a cut only from the verdicts, which then say nothing about the time before it.
             downBeforeDisconnection = peerSelector.hasUnaccusedPeer()
                     ? membership.getMembers().stream()
@@ -209,13 +209,18 @@ public final class SlotReporter implements SlotReports {
                             .collect(Collectors.toSet())
                     : Set.of();
         }
-        disconnected = fitness == Fitness.DISCONNECTED;
-        controller.addSample(fitness == Fitness.FAR_SLOWER && recovering ? Fitness.SLOWER : fitness);
+        disconnected = relativeLatency == RelativeLatency.DISCONNECTED;
+        controller.addSample(
+                relativeLatency == RelativeLatency.FAR_SLOWER && recovering ? RelativeLatency.SLOWER : relativeLatency);
         if (controller.getShare() != previousShare) {
             environment
                     .log()
                     .info("accepting %d/%d of its hash slots; compared with its peers: %s, at %d us per request"
-                            .formatted(controller.getShare(), SlotReport.FULL_SHARE, fitness, sample.delayMicros()));
+                            .formatted(
+                                    controller.getShare(),
+                                    SlotReport.FULL_SHARE,
+                                    relativeLatency,
+                                    sample.delayMicros()));
             publishReport();
         }
         scheduleSample();

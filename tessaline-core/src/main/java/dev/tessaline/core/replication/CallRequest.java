@@ -54,8 +54,8 @@ final class CallRequest<T extends @Nullable Object> extends KeyRequest {
     }
 
     @Override
-    public boolean hasClientGivenUp(long nowNanos) {
-        return call.hasClientGivenUp(nowNanos);
+    public boolean isCancelled(long nowNanos) {
+        return call.isCancelled(nowNanos);
     }
 
     @Override

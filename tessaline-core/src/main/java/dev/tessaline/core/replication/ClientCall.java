@@ -22,8 +22,8 @@ public interface ClientCall<T extends @Nullable Object> extends Callback<T> {
         return null;
     }
 
-    /** See {@link KeyRequest#hasClientGivenUp}. */
-    default boolean hasClientGivenUp(long nowNanos) {
+    /** See {@link KeyRequest#isCancelled}. */
+    default boolean isCancelled(long nowNanos) {
         return false;
     }
 

@@ -133,7 +133,7 @@ final class ForwardedRequests {
 
         /** The monotonic clock may stop while the machine is suspended. */
         @Override
-        public boolean hasClientGivenUp(long nowNanos) {
+        public boolean isCancelled(long nowNanos) {
             return nowNanos - leaseEnd.monotonicNanos() >= 0
                     || context.clock.getTime().earliestMicros() >= leaseEnd.clusterTimeMicros();
         }

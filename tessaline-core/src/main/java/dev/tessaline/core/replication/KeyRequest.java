@@ -179,11 +179,11 @@ public abstract class KeyRequest {
     }
 
     /** Returns whether the request is older than the request timeout, and its client has closed the connection. */
-    public boolean hasClientGivenUp(long nowNanos) {
+    public boolean isCancelled(long nowNanos) {
         return false;
     }
 
-    /** Returns whether {@link #hasClientGivenUp} needs some milliseconds more to find that out. The query is repeated meanwhile. */
+    /** Returns whether {@link #isCancelled} needs some milliseconds more to find that out. The query is repeated meanwhile. */
     public boolean isProbingClient(long nowNanos) {
         return false;
     }
@@ -193,7 +193,7 @@ public abstract class KeyRequest {
     }
 
     final boolean isAbandonedWrite(long nowNanos) {
-        return needsFixedDeadline() && hasClientGivenUp(nowNanos);
+        return needsFixedDeadline() && isCancelled(nowNanos);
     }
 
     final boolean isRead() {

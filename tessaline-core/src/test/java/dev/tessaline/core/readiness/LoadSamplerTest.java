@@ -19,12 +19,14 @@ class LoadSamplerTest {
     /** The peer's rounds take 0.3 ms, and its stores 0.2 ms. */
     @ParameterizedTest
     @CsvSource({"true, 1300, 1500, false", "false, 1300, 1500, true", "true, 1300, 6000, true"})
-    void delayOfBatchingMakesNoNodeUnfit(boolean batching, long roundMicros, long storeMicros, boolean expectedUnfit) {
+    void delayOfBatchingMakesNoNodeDegraded(
+            boolean batching, long roundMicros, long storeMicros, boolean expectedDegraded) {
         LoadSample local = takeSample(batching, roundMicros, storeMicros);
 
-        assertThat(Fitness.compare(local, 100, List.of(takeSample(false, 300, 200), takeSample(false, 300, 200)))
-                        .isUnfit())
-                .isEqualTo(expectedUnfit);
+        assertThat(RelativeLatency.compare(
+                                local, 100, List.of(takeSample(false, 300, 200), takeSample(false, 300, 200)))
+                        .isDegraded())
+                .isEqualTo(expectedDegraded);
     }
 
     private static LoadSample takeSample(boolean batching, long roundMicros, long storeMicros) {

@@ -52,7 +52,7 @@ class LateCommandTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"SET key old", "DEL key", "MSET key old other old", "SET key old XX", "APPEND key old"})
-    void resumedNodeRunsNoWriteWhoseClientHasGivenUp(String command) throws IOException {
+    void resumedNodeRunsNoWriteThatIsCancelled(String command) throws IOException {
         Client connected = server.connect();
         assertThat(connected.runInline("PING")).isEqualTo("+PONG");
         CompletableFuture<Void> pause = server.pauseDataLoop();

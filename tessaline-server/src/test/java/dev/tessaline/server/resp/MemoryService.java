@@ -119,7 +119,7 @@ final class MemoryService implements KeyValueService {
         List<KeyRequest> writes = List.copyOf(queryingWrites);
         queryingWrites.clear();
         for (KeyRequest write : writes) {
-            if (write.hasClientGivenUp(nowNanos)) {
+            if (write.isCancelled(nowNanos)) {
                 write.onFailure(new RequestException(RequestException.Kind.NOQUORUM));
             } else if (write.isProbingClient(nowNanos)) {
                 queryingWrites.add(write);

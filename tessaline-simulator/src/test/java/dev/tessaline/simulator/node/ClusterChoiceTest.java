@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.node.context.NodeListener.StopReason;
 import dev.tessaline.core.node.identity.ClusterName;
-import dev.tessaline.core.node.identity.ClusterRoster;
-import dev.tessaline.core.node.identity.SeedSurvey;
+import dev.tessaline.core.node.identity.MemberList;
+import dev.tessaline.core.node.identity.SeedDiscovery;
 import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.ring.ClusterIdentity;
 import dev.tessaline.core.ring.Member;
@@ -187,18 +187,18 @@ class ClusterChoiceTest {
         createCluster("", "a1", "b1", "c1");
         ClusterIdentity identity =
                 Objects.requireNonNull(cluster.getStatus("a1").cluster());
-        ClusterRoster roster =
-                new ClusterRoster(identity, cluster.getNode("a1").getView().getMembers(), false);
+        MemberList memberList =
+                new MemberList(identity, cluster.getNode("a1").getView().getMembers(), false);
         NodeAddress memberSeed = cluster.getNode("a1").getMember().address();
         NodeAddress ownAlias = new NodeAddress("alias.test", memberSeed.port());
-        SeedSurvey survey = new SeedSurvey(ClusterName.NONE, LOCAL_PROCESS_ID);
-        survey.startRound(List.of(memberSeed, ownAlias));
-        survey.recordAnswer(new SeedSurvey.Answer(
+        SeedDiscovery seedDiscovery = new SeedDiscovery(ClusterName.NONE, LOCAL_PROCESS_ID);
+        seedDiscovery.startRound(List.of(memberSeed, ownAlias));
+        seedDiscovery.recordAnswer(new SeedDiscovery.Answer(
                 memberSeed, 1, identity.clusterId(), cluster.getNode("a1").getId(), ClusterName.NONE));
-        survey.recordAnswer(new SeedSurvey.Answer(
+        seedDiscovery.recordAnswer(new SeedDiscovery.Answer(
                 ownAlias, LOCAL_PROCESS_ID, ProcessStamp.NO_CLUSTER, NodeId.NONE, ClusterName.NONE));
 
-        assertThat(survey.isConfirmed(roster, List::of)).isTrue();
+        assertThat(seedDiscovery.isConfirmed(memberList, List::of)).isTrue();
     }
 
     @Test
@@ -206,20 +206,22 @@ class ClusterChoiceTest {
         createCluster("", "a1", "b1", "c1");
         ClusterIdentity identity =
                 Objects.requireNonNull(cluster.getStatus("a1").cluster());
-        ClusterRoster roster =
-                new ClusterRoster(identity, cluster.getNode("a1").getView().getMembers(), false);
+        MemberList memberList =
+                new MemberList(identity, cluster.getNode("a1").getView().getMembers(), false);
         NodeAddress answeringSeed = cluster.getNode("a1").getMember().address();
         NodeAddress memberAddress = cluster.getNode("b1").getMember().address();
         NodeAddress alias = new NodeAddress("alias.test", memberAddress.port());
-        SeedSurvey survey = new SeedSurvey(ClusterName.NONE, LOCAL_PROCESS_ID);
-        survey.startRound(List.of(answeringSeed, alias));
-        survey.recordAnswer(new SeedSurvey.Answer(
+        SeedDiscovery seedDiscovery = new SeedDiscovery(ClusterName.NONE, LOCAL_PROCESS_ID);
+        seedDiscovery.startRound(List.of(answeringSeed, alias));
+        seedDiscovery.recordAnswer(new SeedDiscovery.Answer(
                 answeringSeed, 1, identity.clusterId(), cluster.getNode("a1").getId(), ClusterName.NONE));
 
-        assertThat(survey.isConfirmed(roster, List::of)).isFalse();
-        assertThat(survey.isConfirmed(roster, address -> List.of(address.equals(alias) ? memberAddress : address)))
+        assertThat(seedDiscovery.isConfirmed(memberList, List::of)).isFalse();
+        assertThat(seedDiscovery.isConfirmed(
+                        memberList, address -> List.of(address.equals(alias) ? memberAddress : address)))
                 .isTrue();
-        assertThat(survey.isConfirmed(roster, address -> List.of(address.equals(memberAddress) ? alias : address)))
+        assertThat(seedDiscovery.isConfirmed(
+                        memberList, address -> List.of(address.equals(memberAddress) ? alias : address)))
                 .isTrue();
     }
 

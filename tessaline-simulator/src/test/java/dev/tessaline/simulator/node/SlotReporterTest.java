@@ -24,7 +24,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class SlotReporterTest {
     private static final Duration OBSERVATION_TIME = Duration.ofSeconds(12);
     private static final SlotReport SERVING = new SlotReport(SlotReport.FULL_SHARE, List.of());
-    private static final SlotReport UNFIT = new SlotReport(0, List.of());
+    private static final SlotReport DEGRADED = new SlotReport(0, List.of());
     private static final List<String> NAMES = List.of("a1", "b1", "c1", "a2", "b2", "c2");
     private static final int GET_LOAD_TYPE = 41;
 
@@ -56,7 +56,7 @@ class SlotReporterTest {
                         List.of(cluster.getNode("a1").getHost()));
         cluster.runFor(OBSERVATION_TIME);
 
-        assertThat(NAMES).map(this::findReport).containsExactly(UNFIT, SERVING, SERVING, SERVING, SERVING, SERVING);
+        assertThat(NAMES).map(this::findReport).containsExactly(DEGRADED, SERVING, SERVING, SERVING, SERVING, SERVING);
         runRounds(Duration.ofMillis(1), Duration.ofMillis(1));
         assertThat(NAMES)
                 .filteredOn(name -> reportsByObserver
@@ -78,7 +78,7 @@ class SlotReporterTest {
 
         runRounds(Duration.ofSeconds(1), Duration.ofMillis(1), ReplicationSettings.DEFAULT.requestTimeout());
 
-        assertThat(findReport("a1")).isEqualTo(UNFIT);
+        assertThat(findReport("a1")).isEqualTo(DEGRADED);
     }
 
     @Test
@@ -87,7 +87,7 @@ class SlotReporterTest {
         assertThat(NAMES).map(this::findReport).containsOnly(SERVING);
 
         runRounds(Duration.ofMillis(40), Duration.ofMillis(1));
-        assertThat(NAMES).map(this::findReport).containsExactly(UNFIT, SERVING, SERVING, SERVING, SERVING, SERVING);
+        assertThat(NAMES).map(this::findReport).containsExactly(DEGRADED, SERVING, SERVING, SERVING, SERVING, SERVING);
         waitUntilAllServe();
     }
 
@@ -97,7 +97,7 @@ class SlotReporterTest {
         cluster.getNetwork().drop(packet -> packet.lane() != Lane.DATAGRAM && packet.involvesHost(node.getHost()));
         runRounds(Duration.ofMillis(1), Duration.ofMillis(1));
 
-        assertThat(NAMES).map(this::findReport).containsExactly(UNFIT, SERVING, SERVING, SERVING, SERVING, SERVING);
+        assertThat(NAMES).map(this::findReport).containsExactly(DEGRADED, SERVING, SERVING, SERVING, SERVING, SERVING);
         assertThat(node.getNode().getReadiness().findProblem()).contains("its peers answer too slowly or not at all");
     }
 
@@ -111,7 +111,7 @@ class SlotReporterTest {
         ClusterView view = cluster.getNode("a1").getNode().getClusterView();
         assertThat(List.of("a1", "a2"))
                 .map(name -> view.findSlotReport(cluster.getNode(name).getId()))
-                .containsOnly(UNFIT);
+                .containsOnly(DEGRADED);
         assertThat(NAMES)
                 .noneMatch(name -> reportsByObserver
                         .get("a1")
@@ -134,7 +134,7 @@ class SlotReporterTest {
                         .getNode()
                         .getClusterView()
                         .findSlotReport(cluster.getNode("a1").getId()))
-                .isEqualTo(UNFIT);
+                .isEqualTo(DEGRADED);
         assertThat(reportsByObserver.get("a1").isReportedDown(deadId)).isTrue();
         assertThat(reportsByObserver
                         .get("a1")
@@ -153,7 +153,7 @@ class SlotReporterTest {
             if (second < 5) {
                 node.getNode().getRequestHealth().addEvents(RequestHealth.Stage.FAILED_ROUND, 100, 0);
             } else {
-                assertThat(findReport("a1")).isEqualTo(UNFIT);
+                assertThat(findReport("a1")).isEqualTo(DEGRADED);
                 assertThat(node.getNode().getReadiness().findProblem()).isPresent();
             }
             cluster.runFor(Duration.ofSeconds(1));
@@ -169,7 +169,7 @@ class SlotReporterTest {
         cluster.getNode("a1").restart();
         startReports("a1");
         cluster.runFor(OBSERVATION_TIME);
-        assertThat(findReport("a1")).isEqualTo(UNFIT);
+        assertThat(findReport("a1")).isEqualTo(DEGRADED);
 
         rule.remove();
         waitUntilAllServe();
@@ -180,7 +180,7 @@ class SlotReporterTest {
         cluster.getNode("a1").restart();
         cluster.runFor(OBSERVATION_TIME);
 
-        assertThat(findReport("a1")).isEqualTo(UNFIT);
+        assertThat(findReport("a1")).isEqualTo(DEGRADED);
     }
 
     @Test

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
-import dev.tessaline.core.repair.copy.ChangeFeed;
+import dev.tessaline.core.repair.copy.ChangeLogServer;
 import dev.tessaline.core.repair.protocol.CopyProtocol;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
@@ -268,7 +268,7 @@ class CatchUpTest {
                     new KeyedValue(entry.getKey(), entry.getValue()).getHeader().computeFingerprint();
         }
 
-        ChangeFeed feed = receiver.service.getPullContext().copy().getFeed();
+        ChangeLogServer feed = receiver.service.getPullContext().copy().getFeed();
 
         assertThat(feed.getLocalWrites(RangeSet.ALL).findMissing(fingerprints)).containsExactly(fingerprints[0]);
     }

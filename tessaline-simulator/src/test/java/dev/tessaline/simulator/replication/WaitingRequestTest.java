@@ -159,11 +159,11 @@ class WaitingRequestTest extends CoordinatorFixture {
     }
 
     @Test
-    void writeWhoseClientHasGivenUpTakesNoVersion() {
+    void writeThatIsCancelledTakesNoVersion() {
         var outcome = new CompletableFuture<Boolean>();
         KeyRequest write = new KeyRequest() {
             @Override
-            public boolean hasClientGivenUp(long nowNanos) {
+            public boolean isCancelled(long nowNanos) {
                 return true;
             }
 
@@ -199,7 +199,7 @@ class WaitingRequestTest extends CoordinatorFixture {
     }
 
     @Test
-    void restoreWhoseClientHasGivenUpRevivesNoKey() {
+    void restoreThatIsCancelledRevivesNoKey() {
         cluster.awaitResult(second.delete(KEY));
         var outcome = new CompletableFuture<Boolean>();
         long deadlineNanos = getTimeNanos() + TIMEOUT.toNanos();
@@ -207,7 +207,7 @@ class WaitingRequestTest extends CoordinatorFixture {
 
         first.coordinator.restoreReport(KEY, report, new ClientCall<>() {
             @Override
-            public boolean hasClientGivenUp(long nowNanos) {
+            public boolean isCancelled(long nowNanos) {
                 return true;
             }
 

@@ -6,8 +6,8 @@ import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.RpcMethod;
 import dev.tessaline.core.node.identity.Candidate;
 import dev.tessaline.core.node.identity.ClusterName;
-import dev.tessaline.core.node.identity.ClusterRoster;
 import dev.tessaline.core.node.identity.CreationAttempt;
+import dev.tessaline.core.node.identity.MemberList;
 import dev.tessaline.core.node.identity.Progress;
 import dev.tessaline.core.ownership.message.RecoveryRequest;
 import dev.tessaline.core.ownership.status.OwnershipStatus;
@@ -116,19 +116,19 @@ public final class NodeMessages {
         }
     }
 
-    /** A member's roster, or the candidates that a blank process knows. Level 1 is encoded as no field. */
-    public record Description(@Nullable ClusterRoster roster, List<Candidate> candidates, FeatureLevel featureLevel)
+    /** The members that a member knows, or the candidates that a blank process knows. Level 1 is encoded as no field. */
+    public record Description(@Nullable MemberList memberList, List<Candidate> candidates, FeatureLevel featureLevel)
             implements Encodable {
         static Description decode(WireReader reader) {
             return new Description(
-                    reader.readNullable(ClusterRoster::decode),
+                    reader.readNullable(MemberList::decode),
                     reader.readList(Candidate::decode),
                     reader.getRemainingBytes() == 0 ? FeatureLevel.LEVEL_1 : FeatureLevel.decode(reader));
         }
 
         @Override
         public void encode(WireWriter writer) {
-            writer.writeNullable(roster);
+            writer.writeNullable(memberList);
             writer.writeList(candidates);
             if (featureLevel != FeatureLevel.LEVEL_1) {
                 featureLevel.encode(writer);

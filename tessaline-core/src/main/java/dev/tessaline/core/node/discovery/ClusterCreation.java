@@ -6,7 +6,7 @@ import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.node.context.ControlContext;
 import dev.tessaline.core.node.context.NodeMessages;
 import dev.tessaline.core.node.identity.Candidate;
-import dev.tessaline.core.node.identity.ClusterRoster;
+import dev.tessaline.core.node.identity.MemberList;
 import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.node.status.InitProgress.Phase;
 import dev.tessaline.core.ring.ClusterIdentity;
@@ -181,7 +181,7 @@ public final class ClusterCreation {
         return candidates.stream().map(Candidate::rackName).distinct().sorted().toList();
     }
 
-    private ClusterRoster createGenesis(List<Candidate> candidates, TokenScheme scheme) {
+    private MemberList createGenesis(List<Candidate> candidates, TokenScheme scheme) {
         ClusterIdentity cluster = new ClusterIdentity(
                 context.environment().random().nextLong(1, Long.MAX_VALUE), listRackNames(candidates));
         List<Member> founders = new ArrayList<>();
@@ -202,10 +202,10 @@ public final class ClusterCreation {
                 map = map.withMember(founders.getLast());
             }
         }
-        return new ClusterRoster(cluster, founders, true);
+        return new MemberList(cluster, founders, true);
     }
 
-    private void startDistribution(ClusterRoster genesis, FeatureLevel level) {
+    private void startDistribution(MemberList genesis, FeatureLevel level) {
         founderCount = genesis.members().size();
         awaitedFounders.addAll(genesis.members());
         sources.add(context.settings().address());

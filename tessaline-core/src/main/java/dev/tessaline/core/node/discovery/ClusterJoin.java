@@ -3,7 +3,7 @@ package dev.tessaline.core.node.discovery;
 import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.node.context.ControlContext;
 import dev.tessaline.core.node.context.NodeListener;
-import dev.tessaline.core.node.identity.ClusterRoster;
+import dev.tessaline.core.node.identity.MemberList;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
@@ -33,19 +33,19 @@ public final class ClusterJoin implements Discovery.Listener {
     private final Lifecycle lifecycle;
     private final ClusterNameCheck nameCheck;
     private final Discovery discovery;
-    private @Nullable ClusterRoster genesis;
+    private @Nullable MemberList genesis;
     private boolean initiator;
 
     /** The steps that follow the decision. */
     public interface Lifecycle {
         /** Returns the present members, or null until the process has started as one. */
         @Nullable
-        ClusterRoster getRoster();
+        MemberList getMemberList();
 
-        void startFounder(ClusterRoster genesis, Member founder);
+        void startFounder(MemberList genesis, Member founder);
 
         /** Starts as {@code member} without any of its data. */
-        void startBlankMember(ClusterRoster roster, Member member);
+        void startBlankMember(MemberList memberList, Member member);
 
         /** Stops the process, whose settings conflict with the cluster. */
         void rejectSettings(String message);
@@ -62,9 +62,9 @@ public final class ClusterJoin implements Discovery.Listener {
         this.initiator = context.metadata().load(INITIATOR_KEY).containsKey(INITIATOR_KEY);
     }
 
-    private static ClusterRoster decodeGenesis(WireReader reader) {
+    private static MemberList decodeGenesis(WireReader reader) {
         reader.readFormatVersion(GENESIS_KEY, GENESIS_FORMAT_VERSION);
-        return ClusterRoster.decode(reader);
+        return MemberList.decode(reader);
     }
 
     public void start() {
@@ -88,12 +88,12 @@ public final class ClusterJoin implements Discovery.Listener {
     }
 
     /** Adds what a blank directory stores with its first identity. */
-    public void addRecords(MetadataBatch batch, ClusterRoster roster) {
-        if (roster.genesis()) {
+    public void addRecords(MetadataBatch batch, MemberList memberList) {
+        if (memberList.genesis()) {
             // The other founders still need it if the initiator restarts before they have fetched it.
             batch.put(GENESIS_KEY, writer -> {
                 writer.writeByte(GENESIS_FORMAT_VERSION);
-                roster.encode(writer);
+                memberList.encode(writer);
             });
         }
         if (initiator) {
@@ -113,8 +113,8 @@ public final class ClusterJoin implements Discovery.Listener {
 
     /** A genesis record is offered only once it is durable, so an initiator that restarts blank has created nothing. */
     @Override
-    public @Nullable ClusterRoster getRoster(long processId) {
-        ClusterRoster current = lifecycle.getRoster();
+    public @Nullable MemberList getMemberList(long processId) {
+        MemberList current = lifecycle.getMemberList();
         return current != null && genesis != null && genesis.findFounder(processId) != null ? genesis : current;
     }
 
@@ -124,10 +124,10 @@ public final class ClusterJoin implements Discovery.Listener {
     }
 
     @Override
-    public void enterCluster(ClusterRoster roster) {
-        Member founder = roster.findFounder(context.localProcess().getProcessId());
-        int rack = roster.cluster().rackNames().indexOf(context.settings().rackName());
-        List<Member> sameName = roster.members().stream()
+    public void enterCluster(MemberList memberList) {
+        Member founder = memberList.findFounder(context.localProcess().getProcessId());
+        int rack = memberList.cluster().rackNames().indexOf(context.settings().rackName());
+        List<Member> sameName = memberList.members().stream()
                 .filter(member -> member.name().equals(context.settings().name()))
                 .toList();
         // There are several only until a name conflict is resolved.
@@ -137,35 +137,36 @@ public final class ClusterJoin implements Discovery.Listener {
                         .thenComparing(member ->
                                 member.address().equals(context.settings().address())));
         if (founder != null) {
-            genesis = roster;
-            lifecycle.startFounder(roster, founder);
+            genesis = memberList;
+            lifecycle.startFounder(memberList, founder);
         } else if (existing.isPresent()) {
-            lifecycle.startBlankMember(roster, existing.get());
-        } else if (!roster.cluster().rackNames().contains(context.settings().rackName())) {
+            lifecycle.startBlankMember(memberList, existing.get());
+        } else if (!memberList.cluster().rackNames().contains(context.settings().rackName())) {
             lifecycle.rejectSettings("a cluster has exactly three racks; --rack must be one of %s, got %s"
-                    .formatted(roster.cluster().rackNames(), context.settings().rackName()));
+                    .formatted(
+                            memberList.cluster().rackNames(), context.settings().rackName()));
         } else {
             long departedCount =
                     sameName.stream().filter(member -> member.rack() == rack).count();
-            listener.scheduleJoin(() -> joinAsNewMember(roster, rack, departedCount));
+            listener.scheduleJoin(() -> joinAsNewMember(memberList, rack, departedCount));
         }
     }
 
-    private void joinAsNewMember(ClusterRoster roster, int rack, long departedCount) {
+    private void joinAsNewMember(MemberList memberList, int rack, long departedCount) {
         Function<NodeId, NodeTokens> tokenChooser;
         try {
-            tokenChooser = JoinTokens.createChooser(context.settings(), roster.members(), rack);
+            tokenChooser = JoinTokens.createChooser(context.settings(), memberList.members(), rack);
         } catch (AdminException refusal) {
             lifecycle.rejectSettings(String.valueOf(refusal.getMessage()));
             return;
         }
         Member member = context.createCandidate(false)
                 .createMember(
-                        roster.cluster(),
+                        memberList.cluster(),
                         departedCount,
                         context.settings().spare() ? NodeState.SPARE : NodeState.JOINING,
                         tokenChooser);
-        // The seed's roster may be outdated, so other members are asked whether this node existed before.
-        lifecycle.startBlankMember(roster, member.withProcess(member.address(), 0, member.processId()));
+        // The seed's member list may be outdated, so other members are asked whether this node existed before.
+        lifecycle.startBlankMember(memberList, member.withProcess(member.address(), 0, member.processId()));
     }
 }

@@ -8,8 +8,8 @@ import dev.tessaline.core.node.context.NodeMessages.Description;
 import dev.tessaline.core.node.context.NodeMessages.Hello;
 import dev.tessaline.core.node.identity.Candidate;
 import dev.tessaline.core.node.identity.ClusterName;
-import dev.tessaline.core.node.identity.ClusterRoster;
-import dev.tessaline.core.node.identity.SeedSurvey;
+import dev.tessaline.core.node.identity.MemberList;
+import dev.tessaline.core.node.identity.SeedDiscovery;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.wire.Empty;
@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a cluster for a blank process, and answers other blank processes. A {@link SeedSurvey} chooses the cluster.
+ * Finds a cluster for a blank process, and answers other blank processes. A {@link SeedDiscovery} chooses the cluster.
  * While no seed belongs to one, blank
  * processes and their seeds collect each other as candidates for cluster creation. Confined to the control loop.
  */
@@ -38,7 +38,7 @@ public final class Discovery {
 
     private final ControlContext context;
     private final ClusterName clusterName;
-    private final SeedSurvey survey;
+    private final SeedDiscovery seedDiscovery;
     private final Listener listener;
     private final Map<NodeAddress, Contact> contacts = new LinkedHashMap<>();
     private final Set<NodeAddress> pendingFetches = new HashSet<>();
@@ -51,15 +51,15 @@ public final class Discovery {
 
     private record Contact(Candidate candidate, long timeNanos) {}
 
-    /** Supplies rosters, and receives the outcome of discovery. */
+    /** Supplies member lists, and receives the outcome of discovery. */
     interface Listener {
-        /** Returns the roster to offer to the given process, or null while this node has none. */
+        /** Returns the member list to offer to the given process, or null while this node has none. */
         @Nullable
-        ClusterRoster getRoster(long processId);
+        MemberList getMemberList(long processId);
 
-        void enterCluster(ClusterRoster roster);
+        void enterCluster(MemberList memberList);
 
-        /** Notes that the next roster is a genesis record that this process has made. */
+        /** Notes that the next member list is a genesis record that this process has made. */
         void markInitiator();
 
         /** Returns whether a process of this data directory has made a genesis record of {@code founderCount} founders. */
@@ -71,23 +71,24 @@ public final class Discovery {
     Discovery(ControlContext context, ClusterName clusterName, Listener listener) {
         this.context = context;
         this.clusterName = clusterName;
-        this.survey = new SeedSurvey(clusterName, context.localProcess().getProcessId());
+        this.seedDiscovery =
+                new SeedDiscovery(clusterName, context.localProcess().getProcessId());
         this.listener = listener;
         context.rpc().register(NodeMessages.HELLO, (_, hello, reply) -> answerHello(hello, reply));
         context.rpc()
                 .register(
                         NodeMessages.DESCRIBE,
                         (sender, _, reply) -> reply.accept(new Description(
-                                listener.getRoster(sender.getStamp().processId()),
+                                listener.getMemberList(sender.getStamp().processId()),
                                 getCandidates(),
                                 context.localProcess().getFeatureLevel())));
         context.rpc().register(NodeMessages.INVITE, (_, source, reply) -> {
-            fetchRoster(source);
+            fetchMemberList(source);
             reply.accept(Empty.INSTANCE);
         });
     }
 
-    /** Contacts the seeds until a roster arrives, which goes to the listener once. */
+    /** Contacts the seeds until a member list arrives, which goes to the listener once. */
     void start() {
         started = true;
         blank = true;
@@ -108,7 +109,7 @@ public final class Discovery {
     boolean canCreateCluster() {
         return blank
                 && !context.settings().spare()
-                && survey.getPossibleClusterIds().isEmpty();
+                && seedDiscovery.getPossibleClusterIds().isEmpty();
     }
 
     /** Returns the silent seeds, or nothing if more seeds answer. Behind those, another {@code init} may create a cluster. */
@@ -121,13 +122,15 @@ public final class Discovery {
                 .map(Candidate::address)
                 .map(context.settings().addressResolver())
                 .toList();
-        return survey.hasSeedMajority(localSeeds, recordsByNode) ? List.of() : survey.listUnansweredSeeds();
+        return seedDiscovery.hasSeedMajority(localSeeds, recordsByNode)
+                ? List.of()
+                : seedDiscovery.listUnansweredSeeds();
     }
 
     /** Ends discovery with a genesis record that this process has made, for a cluster that begins at {@code featureLevel}. */
-    void acceptOwnGenesis(ClusterRoster genesis, FeatureLevel featureLevel) {
+    void acceptOwnGenesis(MemberList genesis, FeatureLevel featureLevel) {
         listener.markInitiator();
-        acceptRoster(genesis, featureLevel);
+        acceptMemberList(genesis, featureLevel);
     }
 
     /** See {@link Listener#isInitiator}. */
@@ -135,14 +138,14 @@ public final class Discovery {
         return listener.isInitiator(founderCount);
     }
 
-    /** Ends discovery with {@code roster}, whose cluster is at {@code featureLevel}. */
-    void acceptRoster(ClusterRoster roster, FeatureLevel featureLevel) {
+    /** Ends discovery with {@code memberList}, whose cluster is at {@code featureLevel}. */
+    void acceptMemberList(MemberList memberList, FeatureLevel featureLevel) {
         if (blank) {
             context.localProcess().setFeatureLevel(featureLevel);
             blank = false;
             contacts.clear();
             waitCause = null;
-            listener.enterCluster(roster);
+            listener.enterCluster(memberList);
         }
     }
 
@@ -174,7 +177,7 @@ public final class Discovery {
         if (!blank || seeds.isEmpty()) {
             return;
         }
-        survey.startRound(seeds);
+        seedDiscovery.startRound(seeds);
         if (context.getTimeNanos() - warningDeadlineNanos > 0) {
             warningDeadlineNanos += WARNING_INTERVAL.toNanos();
             context.getLog()
@@ -200,20 +203,20 @@ public final class Discovery {
         if (!blank) {
             return;
         }
-        survey.recordAnswer(new SeedSurvey.Answer(
+        seedDiscovery.recordAnswer(new SeedDiscovery.Answer(
                 address, stamp.processId(), stamp.clusterId(), stamp.nodeId(), hello.clusterName()));
         if (!hello.clusterName().equals(clusterName) && misnamedSeeds.add(address)) {
             context.getLog()
                     .warn("the cluster name of seed %s is %s, but --cluster-name is %s"
                             .formatted(address, hello.clusterName(), clusterName));
         }
-        String conflict = survey.findConflict();
-        if (survey.isNameRejected()) {
+        String conflict = seedDiscovery.findConflict();
+        if (seedDiscovery.isNameRejected()) {
             rejectSettings(Objects.requireNonNull(conflict));
-        } else if (conflict != null || survey.getPossibleClusterIds().isEmpty()) {
+        } else if (conflict != null || seedDiscovery.getPossibleClusterIds().isEmpty()) {
             setWaitCause(conflict);
-        } else if (survey.isAgreed(stamp.clusterId())) {
-            fetchRoster(address);
+        } else if (seedDiscovery.isAgreed(stamp.clusterId())) {
+            fetchMemberList(address);
         }
     }
 
@@ -235,7 +238,7 @@ public final class Discovery {
     }
 
     /** Two fetches may overlap, so that one overloaded source does not delay the process. */
-    private void fetchRoster(NodeAddress source) {
+    private void fetchMemberList(NodeAddress source) {
         if (blank && pendingFetches.size() < 2 && pendingFetches.add(source)) {
             context.rpc()
                     .call(
@@ -252,40 +255,41 @@ public final class Discovery {
     }
 
     private void handleDescription(NodeAddress source, Description description) {
-        ClusterRoster roster = description.roster();
-        if (!blank || roster == null) {
+        MemberList memberList = description.memberList();
+        if (!blank || memberList == null) {
             return;
         }
 
-        List<Member> members = roster.members();
+        List<Member> members = memberList.members();
         boolean founder = members.stream()
                 .anyMatch(member -> member.processId() == context.localProcess().getProcessId());
-        if (founder && !roster.genesis()) {
+        if (founder && !memberList.genesis()) {
             // Only founders have the genesis record, and without it this process could not vote.
             List<NodeAddress> seeds = context.settings().seeds();
             NodeAddress other = members.get(context.environment().random().nextInt(members.size()))
                     .address();
             if (seeds.contains(source) && !seeds.contains(other)) {
-                fetchRoster(other);
+                fetchMemberList(other);
             }
-        } else if (founder || checkSeedsConfirm(roster)) {
+        } else if (founder || checkSeedsConfirm(memberList)) {
             OldClusterCheck.findRefusal(description)
                     .ifPresentOrElse(
-                            this::rejectSettings, () -> acceptRosterIfSupported(roster, description.featureLevel()));
+                            this::rejectSettings,
+                            () -> acceptMemberListIfSupported(memberList, description.featureLevel()));
         }
     }
 
     /** Earlier releases cannot decode the state of a spare. A node that was a member before keeps its state. */
-    private void acceptRosterIfSupported(ClusterRoster roster, FeatureLevel featureLevel) {
+    private void acceptMemberListIfSupported(MemberList memberList, FeatureLevel featureLevel) {
         if (context.settings().spare()
                 && !featureLevel.isAtLeast(FeatureLevel.LEVEL_5)
-                && roster.members().stream()
+                && memberList.members().stream()
                         .noneMatch(member ->
                                 member.name().equals(context.settings().name())
                                         && !member.state().isDeparted())) {
             setWaitCause("--spare needs release 0.7.0 on every member; finish the upgrade");
         } else {
-            acceptRoster(roster, featureLevel);
+            acceptMemberList(memberList, featureLevel);
         }
     }
 
@@ -294,13 +298,14 @@ public final class Discovery {
         listener.rejectSettings(message);
     }
 
-    private boolean checkSeedsConfirm(ClusterRoster roster) {
-        if (!survey.isAgreed(roster.cluster().clusterId())) {
+    private boolean checkSeedsConfirm(MemberList memberList) {
+        if (!seedDiscovery.isAgreed(memberList.cluster().clusterId())) {
             return false;
         }
-        boolean confirmed = survey.isConfirmed(roster, context.settings().addressResolver());
+        boolean confirmed =
+                seedDiscovery.isConfirmed(memberList, context.settings().addressResolver());
         if (!confirmed) {
-            setWaitCause(survey.describeMissingConfirmation());
+            setWaitCause(seedDiscovery.describeMissingConfirmation());
         }
         return confirmed;
     }

@@ -3,7 +3,7 @@ package dev.tessaline.core.node.discovery;
 import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.node.context.ControlContext;
 import dev.tessaline.core.node.context.NodeMessages;
-import dev.tessaline.core.node.identity.ClusterRoster;
+import dev.tessaline.core.node.identity.MemberList;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
 import java.time.Duration;
@@ -23,7 +23,7 @@ final class FounderInvitations {
     private final Queue<Member> awaitedFounders;
     private final long deadlineNanos;
 
-    FounderInvitations(ControlContext context, ClusterView view, ClusterRoster genesis) {
+    FounderInvitations(ControlContext context, ClusterView view, MemberList genesis) {
         this.context = context;
         this.view = view;
         this.awaitedFounders = new ArrayDeque<>(genesis.members());

@@ -43,7 +43,7 @@ public final class OldClusterCheck {
 
     /** Returns why this process cannot enter the cluster of {@code description}, if it has one. */
     static Optional<String> findRefusal(NodeMessages.Description description) {
-        if (description.roster() == null || description.featureLevel().isAtLeast(FeatureLevel.OLDEST_SERVED)) {
+        if (description.memberList() == null || description.featureLevel().isAtLeast(FeatureLevel.OLDEST_SERVED)) {
             return Optional.empty();
         }
         return Optional.of("the cluster runs at feature level %d, and this release needs at least %d; %s"

@@ -12,8 +12,8 @@ import dev.tessaline.core.node.discovery.ClusterJoin;
 import dev.tessaline.core.node.discovery.Discovery;
 import dev.tessaline.core.node.discovery.OldClusterCheck;
 import dev.tessaline.core.node.identity.ClusterName;
-import dev.tessaline.core.node.identity.ClusterRoster;
 import dev.tessaline.core.node.identity.IdentityRecord;
+import dev.tessaline.core.node.identity.MemberList;
 import dev.tessaline.core.node.identity.PeerProgressTable;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.ownership.OwnershipService;
@@ -99,9 +99,9 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
                     Objects.requireNonNullElse(
                             membership.getMember(identity.member().id()), identity.member()),
                     identity.member());
-            ClusterRoster roster = new ClusterRoster(identity.cluster(), membership.getMembers(), false);
+            MemberList memberList = new MemberList(identity.cluster(), membership.getMembers(), false);
             OldClusterCheck.checkMembers(
-                    context, roster.members(), () -> continueMember(roster, known), this::rejectSettings);
+                    context, memberList.members(), () -> continueMember(memberList, known), this::rejectSettings);
         } else {
             stop(
                     StopReason.REJECTED,
@@ -134,12 +134,12 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
     }
 
     @Override
-    public @Nullable ClusterRoster getRoster() {
-        return started ? new ClusterRoster(getCluster(), membership.getMembers(), false) : null;
+    public @Nullable MemberList getMemberList() {
+        return started ? new MemberList(getCluster(), membership.getMembers(), false) : null;
     }
 
     @Override
-    public void startFounder(ClusterRoster genesis, Member founder) {
+    public void startFounder(MemberList genesis, Member founder) {
         // A founder votes at once with whatever its store holds, and erases the ranges that it does not own.
         if (assessment.disk().salvagedRanges().isEmpty()) {
             persistAndStart(genesis, founder, StartMode.FOUNDER, false);
@@ -150,8 +150,8 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
     }
 
     @Override
-    public void startBlankMember(ClusterRoster roster, Member member) {
-        continueMember(roster, member);
+    public void startBlankMember(MemberList memberList, Member member) {
+        continueMember(memberList, member);
     }
 
     @Override
@@ -159,38 +159,38 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
         stop(StopReason.REJECTED, message);
     }
 
-    private void continueMember(ClusterRoster roster, Member known) {
-        if (!checkRack(roster, known)) {
+    private void continueMember(MemberList memberList, Member known) {
+        if (!checkRack(memberList, known)) {
             return;
         }
-        if (services.getRecordOrigin().hasForeignRecords(roster.cluster().clusterId())) {
+        if (services.getRecordOrigin().hasForeignRecords(memberList.cluster().clusterId())) {
             rejectSettings(
                     "records/ of the data directory belongs to another cluster; attach this node's own volume or an empty one, or correct --seeds");
             return;
         }
-        context.localProcess().setIdentity(roster.cluster().clusterId(), known.id(), 0);
+        context.localProcess().setIdentity(memberList.cluster().clusterId(), known.id(), 0);
         checkPredecessors(
-                roster.members(),
+                memberList.members(),
                 known,
-                findings -> startAfterPredecessors(roster, findings),
-                (address, findings) -> startOrGiveWay(roster, findings, address));
+                findings -> startAfterPredecessors(memberList, findings),
+                (address, findings) -> startOrGiveWay(memberList, findings, address));
     }
 
     /** A proved directory has the node's acknowledged writes, so it gives way only to a process that has them all too. */
-    private void startOrGiveWay(ClusterRoster roster, PredecessorCheck.Findings findings, NodeAddress otherAddress) {
+    private void startOrGiveWay(MemberList memberList, PredecessorCheck.Findings findings, NodeAddress otherAddress) {
         Runnable reject = () ->
                 rejectSettings("name %s belongs to a live member at %s; choose another --name, or stop that node first"
                         .formatted(findings.member().name(), otherAddress));
         if (assessment.isProved() && !findings.member().state().isDeparted()) {
             DuplicateResolver.checkOtherProcess(
-                    context, otherAddress, reject, () -> startAfterPredecessors(roster, findings));
+                    context, otherAddress, reject, () -> startAfterPredecessors(memberList, findings));
         } else {
             reject.run();
         }
     }
 
-    private void startAfterPredecessors(ClusterRoster roster, PredecessorCheck.Findings findings) {
-        if (checkRack(roster, findings.member())) {
+    private void startAfterPredecessors(MemberList memberList, PredecessorCheck.Findings findings) {
+        if (checkRack(memberList, findings.member())) {
             long generation = findings.progress().max(assessment.getProgress()).generation() + 1;
             if (identity != null && !findings.answered()) {
                 // The directory may be an old one. Under the new generation, its state would replace a later one at the
@@ -198,7 +198,7 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
                 membership.withholdLocalMember(findings.member(), predecessorCheck::isLater);
             }
             persistAndStart(
-                    roster,
+                    memberList,
                     createLocalState(findings.member(), generation),
                     assessment.chooseStartMode(findings.progress()),
                     !findings.formerAddresses().isEmpty());
@@ -206,8 +206,8 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
     }
 
     /** Stops the process and returns false unless {@code member} is in the configured rack. */
-    private boolean checkRack(ClusterRoster roster, Member member) {
-        String rackName = roster.cluster().rackNames().get(member.rack());
+    private boolean checkRack(MemberList memberList, Member member) {
+        String rackName = memberList.cluster().rackNames().get(member.rack());
         boolean matches = rackName.equals(context.settings().rackName());
         if (!matches) {
             rejectSettings("node %s is a member of rack %s, but --rack is %s"
@@ -243,8 +243,8 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
                 context.settings().address(), generation, context.localProcess().getProcessId());
     }
 
-    private void persistAndStart(ClusterRoster roster, Member local, StartMode mode, boolean relocated) {
-        IdentityRecord record = new IdentityRecord(roster.cluster(), local, mode);
+    private void persistAndStart(MemberList memberList, Member local, StartMode mode, boolean relocated) {
+        IdentityRecord record = new IdentityRecord(memberList.cluster(), local, mode);
         MetadataBatch batch = record.createBatch();
         FeatureLevel level = FeatureLevelTracker.addStartLevel(batch, context.localProcess(), mode);
         join.getNameCheck().addName(batch);
@@ -255,13 +255,13 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
             provedPredecessor = new ProcessRef(local.id(), identity.member().processId());
         }
         if (!restarted) {
-            join.addRecords(batch, roster);
-            MembershipService.addMembers(batch, roster.members());
+            join.addRecords(batch, memberList);
+            MembershipService.addMembers(batch, memberList.members());
             MembershipService.addMembers(batch, List.of(local));
         }
         if (mode == StartMode.FOUNDER) {
             OwnershipService.addGenesis(
-                    batch, context.settings().protocol().membership().createTokenMap(roster.members()), local.id());
+                    batch, context.settings().protocol().membership().createTokenMap(memberList.members()), local.id());
         }
         context.persist(batch, () -> {
             context.localProcess().setFeatureLevel(level);

@@ -1,7 +1,7 @@
 package dev.tessaline.core.ownership.procedure;
 
 import dev.tessaline.core.ownership.descriptor.Role;
-import dev.tessaline.core.ownership.peer.CopyCensus;
+import dev.tessaline.core.ownership.peer.CopyLocator;
 import dev.tessaline.core.ownership.peer.OwnerLocator;
 import dev.tessaline.core.ownership.peer.RangeClient;
 import dev.tessaline.core.ownership.state.LocalRange;
@@ -50,7 +50,7 @@ public final class RangeReconciler {
             RangeTable table,
             RangeCommitter committer,
             RangeClient client,
-            CopyCensus census,
+            CopyLocator copyLocator,
             RangeTransfer rangeTransfer,
             MembershipControl membershipControl) {
         this.context = context;
@@ -71,7 +71,7 @@ public final class RangeReconciler {
         this.procedures = List.of(
                 new ClaimWithdrawal(context, client, locator),
                 takeover,
-                new Recovery(context, client, locator, puller, takeover, census),
+                new Recovery(context, client, locator, puller, takeover, copyLocator),
                 new RestartCatchUp(context, locator, puller),
                 new EntryRecorder(context, client, locator, predecessorDelay),
                 handoffSender,

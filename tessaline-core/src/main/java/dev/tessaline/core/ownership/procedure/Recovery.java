@@ -4,7 +4,7 @@ import dev.tessaline.core.ownership.descriptor.Claim;
 import dev.tessaline.core.ownership.descriptor.ProcessRef;
 import dev.tessaline.core.ownership.message.RangeReport;
 import dev.tessaline.core.ownership.message.RangeRequest;
-import dev.tessaline.core.ownership.peer.CopyCensus;
+import dev.tessaline.core.ownership.peer.CopyLocator;
 import dev.tessaline.core.ownership.peer.OwnerLocator;
 import dev.tessaline.core.ownership.peer.RangeClient;
 import dev.tessaline.core.ownership.state.LocalRange;
@@ -31,7 +31,7 @@ import java.util.Set;
  * preceded the request, so the recovery stops if it meets a later process, which may have lost a copy or brought a foreign one.
  */
 final class Recovery implements RangeProcedure {
-    /** The number of nodes per rack, clockwise, that are asked besides those of the census. A copy can move only to one of them. */
+    /** The number of nodes per rack, clockwise, that are asked besides those of the copyLocator. A copy can move only to one of them. */
     private static final int SEARCHED_NODES_PER_RACK = 16;
 
     /** Puts the new term above those that only unreachable nodes remember. */
@@ -42,7 +42,7 @@ final class Recovery implements RangeProcedure {
     private final OwnerLocator locator;
     private final SnapshotPuller puller;
     private final Takeover takeover;
-    private final CopyCensus census;
+    private final CopyLocator copyLocator;
 
     private record CopySearch(
             List<NodeId> copyHolders, List<NodeId> missingNodes, List<ProcessRef> answeringProcesses) {}
@@ -53,8 +53,8 @@ final class Recovery implements RangeProcedure {
             OwnerLocator locator,
             SnapshotPuller puller,
             Takeover takeover,
-            CopyCensus census) {
-        this.census = census;
+            CopyLocator copyLocator) {
+        this.copyLocator = copyLocator;
         this.context = context;
         this.client = client;
         this.locator = locator;
@@ -103,7 +103,7 @@ final class Recovery implements RangeProcedure {
             context.events()
                     .recordEvent(
                             OwnershipEvent.RECOVERY_STARTED, range.getEntry().owner());
-            census.reset();
+            copyLocator.reset();
             work.takeover = new TakeoverState.Recovering(takeover.makeClaim(range, TERM_INCREMENT), false);
         }
         work.waitFor(MoveKind.RECOVERY, WaitCause.COPY_SEARCH, NodeId.NONE);
@@ -113,10 +113,10 @@ final class Recovery implements RangeProcedure {
         RangeWork work = range.getWork();
         CopySearch search = searchForCopies(range, new RangeRequest.RecordClaim(claim));
         if (stopIfRestarted(range, search.answeringProcesses())
-                || stopIfRestarted(range, census.getAnsweringProcesses())) {
+                || stopIfRestarted(range, copyLocator.getAnsweringProcesses())) {
             return;
         }
-        search.missingNodes().addAll(census.pollMissingMembers());
+        search.missingNodes().addAll(copyLocator.pollMissingMembers());
         List<SnapshotPull> pulls = work.getPulls(MoveKind.RECOVERY);
         if (!search.missingNodes().isEmpty()) {
             work.waitFor(
@@ -182,7 +182,7 @@ final class Recovery implements RangeProcedure {
         CopySearch search = new CopySearch(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
             Set<NodeId> candidates = locator.listCandidates(range, rack, SEARCHED_NODES_PER_RACK);
-            candidates.addAll(census.listHolders(range.getTokens(), rack));
+            candidates.addAll(copyLocator.listHolders(range.getTokens(), rack));
             for (NodeId node : candidates) {
                 RangeReport report = client.askPeer(range, node, rack, request);
                 if (context.findPeer(node) == null || context.isInOtherRack(node, rack)) {

@@ -19,7 +19,7 @@ import java.util.function.BooleanSupplier;
  * each peer is visited while its recent changes and this node's fingerprints are still in memory.
  */
 public final class ContinuousRepair {
-    /** The visits to each peer while local writes fill the {@link ChangeFeed} once. */
+    /** The visits to each peer while local writes fill the {@link ChangeLogServer} once. */
     private static final int VISITS_PER_TURNOVER = 6;
 
     /** Idle ticks are one interval longer per this many peers, since large clusters have a tight idle budget. */

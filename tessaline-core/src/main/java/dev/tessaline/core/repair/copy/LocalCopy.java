@@ -51,7 +51,7 @@ public final class LocalCopy {
     private final PurgeBoundsTable bounds;
     private final CursorTable cursors;
     private final ChangeLogGaps gaps;
-    private final ChangeFeed feed;
+    private final ChangeLogServer feed;
     private final RangeLoads loads;
     private final LoadFence loadFence = new LoadFence();
     private final ReservationFence reservationFence;
@@ -97,7 +97,7 @@ public final class LocalCopy {
         this.cursors = new CursorTable(metadata);
         this.rangesWithLoadedCursors = cursors.getCoveredRanges();
         this.gaps = new ChangeLogGaps(metadata);
-        this.feed = new ChangeFeed(store, gaps, environment.clock(), settings);
+        this.feed = new ChangeLogServer(store, gaps, environment.clock(), settings);
         this.loads = new RangeLoads(store, gaps, environment);
         // A restore repeats writes that this node may have applied, deleted and purged.
         this.restoreMarker =
@@ -125,7 +125,7 @@ public final class LocalCopy {
         return cursors;
     }
 
-    public ChangeFeed getFeed() {
+    public ChangeLogServer getFeed() {
         return feed;
     }
 

@@ -1,6 +1,6 @@
 package dev.tessaline.core.repair.pull;
 
-import dev.tessaline.core.repair.copy.ChangeFeed;
+import dev.tessaline.core.repair.copy.ChangeLogServer;
 import dev.tessaline.core.repair.copy.KeyLookup;
 import dev.tessaline.core.repair.protocol.ChangeList;
 import dev.tessaline.core.repair.protocol.CopyProtocol;
@@ -40,7 +40,7 @@ final class ChangeMerger {
 
     /** Merges the writes after {@code cursor} that have {@code fingerprints}, or runs {@code onUnresolved} if the peer has forgotten one. */
     void mergeFingerprints(ChangeCursor cursor, long[] fingerprints, Runnable onDurable, Runnable onUnresolved) {
-        int groupSize = ChangeFeed.MAX_PAGE_HEADER_COUNT;
+        int groupSize = ChangeLogServer.MAX_PAGE_HEADER_COUNT;
         List<RecordHeader> changes = new ArrayList<>();
         Completion onResolved = Completions.joinAll(
                 Math.ceilDiv(fingerprints.length, groupSize),

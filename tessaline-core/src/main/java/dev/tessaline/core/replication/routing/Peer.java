@@ -24,7 +24,7 @@ public final class Peer {
     private static final long LAG_WEIGHT_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** The weight of a replica that accepts no slots. A fit one ranks behind it only if it lags and misses the hedge delay. */
-    private static final long UNFIT_WEIGHT_NANOS = LAG_WEIGHT_NANOS + 1;
+    private static final long DEGRADED_WEIGHT_NANOS = LAG_WEIGHT_NANOS + 1;
 
     private final boolean local;
     private final RequestQueue queries;
@@ -33,7 +33,7 @@ public final class Peer {
     private long largeReplyNanos;
     private Member member;
     private boolean down;
-    private long unfitPenaltyNanos;
+    private long degradedPenaltyNanos;
     private long verdictNanos;
     private long timeoutPenaltyNanos;
     private long timeoutPenaltyEndNanos;
@@ -100,13 +100,13 @@ public final class Peer {
             down = !local && !cluster.isUp(node);
             SlotReport report = local ? null : cluster.findSlotReport(node);
             int missingShare = report == null ? 0 : SlotReport.FULL_SHARE - report.share();
-            unfitPenaltyNanos = UNFIT_WEIGHT_NANOS * missingShare / SlotReport.FULL_SHARE;
+            degradedPenaltyNanos = DEGRADED_WEIGHT_NANOS * missingShare / SlotReport.FULL_SHARE;
         }
         return down
                 ? Long.MAX_VALUE
                 : Math.max(0, timeoutPenaltyEndNanos - nowNanos)
                         + (lagPenaltyEndNanos - nowNanos > 0 ? LAG_WEIGHT_NANOS : 0)
-                        + unfitPenaltyNanos;
+                        + degradedPenaltyNanos;
     }
 
     /** Compares two remote replicas by their stores, which both get whichever is queried. */

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommandAdmission {
     /** The oldest command of a connection is refused once no waiter has been admitted for this long. */
-    private static final long MAX_STANDSTILL_NANOS = Duration.ofSeconds(5).toNanos();
+    private static final long MAX_STALL_NANOS = Duration.ofSeconds(5).toNanos();
 
     private static final Duration OLDEST_POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration PIPELINED_POLL_INTERVAL = Duration.ofMillis(250);
@@ -223,8 +223,8 @@ public final class CommandAdmission {
         return progress != Progress.AWAITING_OPERATION && refuseOrPoll(command, progress, nowNanos);
     }
 
-    /** Implements {@code KeyRequest.hasClientGivenUp} for a command with {@code earliestSendNanos}. */
-    boolean hasClientGivenUp(long earliestSendNanos, long nowNanos) {
+    /** Implements {@code KeyRequest.isCancelled} for a command with {@code earliestSendNanos}. */
+    boolean isCancelled(long earliestSendNanos, long nowNanos) {
         loop.pauses().checkClusterTime(nowNanos);
         return socket.mayBeLate(earliestSendNanos, nowNanos)
                 && socket.getProbe().mayHaveClosed(nowNanos);
@@ -306,7 +306,7 @@ public final class CommandAdmission {
             waitStartNanos = nowNanos;
             observedAdvanceCount = advanceCount;
         }
-        if (nowNanos - waitStartNanos < (needsCluster ? timeoutNanos : MAX_STANDSTILL_NANOS)
+        if (nowNanos - waitStartNanos < (needsCluster ? timeoutNanos : MAX_STALL_NANOS)
                 && lastRefusalNanos - socket.getEarliestArrivalNanos(command.getArrivalNanos()) <= 0) {
             schedulePoll(OLDEST_POLL_INTERVAL);
             return false;

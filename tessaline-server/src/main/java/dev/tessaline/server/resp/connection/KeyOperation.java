@@ -166,8 +166,8 @@ public abstract sealed class KeyOperation extends KeyRequest permits SingleKeyCo
     }
 
     @Override
-    public final boolean hasClientGivenUp(long nowNanos) {
-        return connection.getAdmission().hasClientGivenUp(earliestSendNanos, nowNanos);
+    public final boolean isCancelled(long nowNanos) {
+        return connection.getAdmission().isCancelled(earliestSendNanos, nowNanos);
     }
 
     @Override

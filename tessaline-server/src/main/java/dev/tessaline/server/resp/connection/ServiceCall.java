@@ -75,8 +75,8 @@ public final class ServiceCall<T> implements ClientCall<T>, ReplyFormat {
     }
 
     @Override
-    public boolean hasClientGivenUp(long nowNanos) {
-        return !operation.isRunning() || operation.hasClientGivenUp(nowNanos);
+    public boolean isCancelled(long nowNanos) {
+        return !operation.isRunning() || operation.isCancelled(nowNanos);
     }
 
     @Override

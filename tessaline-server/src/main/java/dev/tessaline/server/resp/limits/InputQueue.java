@@ -17,7 +17,7 @@ import java.util.Queue;
 public final class InputQueue {
     private static final int MAX_READ_AHEAD_BYTES = 1 << 20;
     private static final int MIN_PIPELINE_BYTES = 2 << 10;
-    private static final Duration STANDSTILL_CHECK_INTERVAL = Duration.ofMillis(150);
+    private static final Duration STALL_CHECK_INTERVAL = Duration.ofMillis(150);
     private static final int INPUT_OVERHEAD_BYTES = 128;
 
     private final BufferBudget budget;
@@ -25,7 +25,7 @@ public final class InputQueue {
     private Queue<Input> inputs = new ArrayDeque<>(2);
 
     private final EventLoop loop;
-    private final Runnable onStandstill;
+    private final Runnable onStall;
     private boolean checkScheduled;
     private boolean parsedSinceCheck;
     private boolean standingStill;
@@ -33,10 +33,10 @@ public final class InputQueue {
 
     private record Input(ByteBuf bytes, long arrivalNanos, long earliestSendNanos, int reservedBytes) {}
 
-    /** {@code onStandstill} runs when {@link #canReadAhead} may have become true. */
-    public InputQueue(BufferBudget budget, EventLoop loop, Runnable onStandstill) {
+    /** {@code onStall} runs when {@link #canReadAhead} may have become true. */
+    public InputQueue(BufferBudget budget, EventLoop loop, Runnable onStall) {
         this.loop = loop;
-        this.onStandstill = onStandstill;
+        this.onStall = onStall;
         this.budget = budget;
     }
 
@@ -90,7 +90,7 @@ public final class InputQueue {
         if (inputs.size() == 1 && getFirstBytes().writerIndex() < MIN_PIPELINE_BYTES) {
             return true;
         }
-        scheduleStandstillCheck();
+        scheduleStallCheck();
         return false;
     }
 
@@ -126,14 +126,14 @@ public final class InputQueue {
         }
     }
 
-    private void scheduleStandstillCheck() {
+    private void scheduleStallCheck() {
         if (!checkScheduled) {
             checkScheduled = true;
             parsedSinceCheck = false;
-            loop.schedule(STANDSTILL_CHECK_INTERVAL, () -> {
+            loop.schedule(STALL_CHECK_INTERVAL, () -> {
                 checkScheduled = false;
                 standingStill = !parsedSinceCheck;
-                onStandstill.run();
+                onStall.run();
             });
         }
     }

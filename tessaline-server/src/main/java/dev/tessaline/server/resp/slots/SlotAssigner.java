@@ -21,11 +21,11 @@ import org.jspecify.annotations.Nullable;
  * Computes one {@link SlotMap}. The result is a pure function of the inputs, so nodes with the same view give clients the same
  * map.
  *
- * <p>First, the slots are spread evenly over the nodes that hold them now, whatever their fitness. A holder is passed over if
+ * <p>First, the slots are spread evenly over the nodes that hold them now, whatever their relative latency. A holder is passed over if
  * it shares few slots with either of the other two, because it would exchange small batches with many peers. That leaves the
  * slot to the two members of a group beside a vacancy, beside a node without a group, and during a move.
  *
- * <p>Then each node that is less fit than another holder releases a part of its slots. A change of fitness therefore moves few
+ * <p>Then each node that is less fit than another holder releases a part of its slots. A change of relative latency therefore moves few
  * other slots, and two nodes that disagree about a third do not redirect a client to each other.
  */
 final class SlotAssigner {
@@ -56,7 +56,7 @@ final class SlotAssigner {
         assigner.selectCoordinators();
         assigner.distributeSlots(
                 assigner.poolsByHolders.values(), assigner.poolBySlot, FIRST_ORDER, Assignee::getWeight);
-        assigner.relieveUnfitNodes();
+        assigner.relieveDegradedNodes();
         assigner.limitLargestNode();
         return new SlotMap(Arrays.stream(assigner.nodeBySlot)
                 .map(node -> node.candidate.member())
@@ -128,7 +128,7 @@ final class SlotAssigner {
         }
     }
 
-    private void relieveUnfitNodes() {
+    private void relieveDegradedNodes() {
         nodes.values().forEach(node -> node.usualSlotCount = node.slotCount);
         List<Assignee> fitNodes = selectFitNodes(nodes.values());
         Map<List<Assignee>, SlotPool> poolsByReceivers = new LinkedHashMap<>();
@@ -155,7 +155,7 @@ final class SlotAssigner {
                 node -> node.getWeight() * Math.max(1.0, node.getShare()));
     }
 
-    /** Shares are relative, so if all holders are unfit, all serve. */
+    /** Shares are relative, so if all holders are degraded, all serve. */
     private static double computeKeptFraction(Assignee node, List<Assignee> holders) {
         int maxShare = getMaxShare(holders);
         if (!node.candidate.available()) {

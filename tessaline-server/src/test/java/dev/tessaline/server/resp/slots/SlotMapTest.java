@@ -161,7 +161,7 @@ class SlotMapTest {
     }
 
     @Test
-    void allServeIfAllAreUnfit() {
+    void allServeIfAllAreDegraded() {
         List<Member> members = new TestClusterView(3).getMembers();
 
         SlotMap slotMap = computeSlotMap(members, Map.of(0, createReport(0), 1, createReport(0), 2, createReport(0)));

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Time is counted in rounds of requests, so that a pause of this process is not taken for the silence of a seed.
  * Confined to the control loop.
  */
-public final class SeedSurvey {
+public final class SeedDiscovery {
     /** A seed that has not answered for this many rounds is silent, and its last answer is void. */
     private static final int SILENCE_ROUND_COUNT = 6;
 
@@ -37,7 +37,7 @@ public final class SeedSurvey {
     /** What one process at a seed's address said. A blank process has {@link ProcessStamp#NO_CLUSTER}. */
     public record Answer(NodeAddress seed, long processId, long clusterId, NodeId nodeId, ClusterName clusterName) {}
 
-    public SeedSurvey(ClusterName localName, long localProcessId) {
+    public SeedDiscovery(ClusterName localName, long localProcessId) {
         this.localName = localName;
         this.localProcessId = localProcessId;
     }
@@ -91,13 +91,13 @@ public final class SeedSurvey {
     }
 
     /**
-     * Returns whether the agreed cluster of {@code roster} may be joined although other seeds are silent or blank: its name, a
+     * Returns whether the agreed cluster of {@code memberList} may be joined although other seeds are silent or blank: its name, a
      * second member or such a seed's address among its members confirms it. No length of silence does. Blank seeds may be the
      * founders of the intended cluster.
      *
      * @param resolver gives the IP addresses of an address, since a seed and a member may spell one differently
      */
-    public boolean isConfirmed(ClusterRoster roster, Function<NodeAddress, List<NodeAddress>> resolver) {
+    public boolean isConfirmed(MemberList memberList, Function<NodeAddress, List<NodeAddress>> resolver) {
         List<NodeAddress> silentSeeds = listUnansweredSeeds();
         List<NodeAddress> blankSeeds = listBlankSeeds();
         List<NodeAddress> otherSeeds =
@@ -105,10 +105,10 @@ public final class SeedSurvey {
         List<NodeAddress> memberSeeds = listMemberSeeds();
         return localName.isSet()
                 || streamMemberAnswers().map(Answer::nodeId).distinct().count() > 1
-                || roster.members().stream().anyMatch(member -> otherSeeds.contains(member.address()))
+                || memberList.members().stream().anyMatch(member -> otherSeeds.contains(member.address()))
                 || (blankSeeds.isEmpty()
                         && silentSeeds.stream().allMatch(seed -> isInOtherAddressFamily(seed, memberSeeds)))
-                || resolvesToMember(otherSeeds, roster, resolver);
+                || resolvesToMember(otherSeeds, memberList, resolver);
     }
 
     /** Returns the cause and the remedy of a wait for {@link #isConfirmed}. */
@@ -124,10 +124,10 @@ public final class SeedSurvey {
     }
 
     private static boolean resolvesToMember(
-            List<NodeAddress> otherSeeds, ClusterRoster roster, Function<NodeAddress, List<NodeAddress>> resolver) {
+            List<NodeAddress> otherSeeds, MemberList memberList, Function<NodeAddress, List<NodeAddress>> resolver) {
         Set<NodeAddress> seedAddresses =
                 otherSeeds.stream().map(resolver).flatMap(List::stream).collect(Collectors.toSet());
-        return roster.members().stream()
+        return memberList.members().stream()
                 .flatMap(member -> resolver.apply(member.address()).stream())
                 .anyMatch(seedAddresses::contains);
     }

@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class ChangeFeedTest {
+class ChangeLogServerTest {
     private static final int BUFFER_BYTES = 2048;
     private static final int WRITE_COUNT = 100;
     private static final long FIRST_UNSEEN_WRITE = 90;
@@ -57,7 +57,7 @@ class ChangeFeedTest {
             }
         };
         long[] timeNanos = {0};
-        var feed = new ChangeFeed(
+        var feed = new ChangeLogServer(
                 createStub(
                         RecordStore.class,
                         Map.of("getChangeCursor", () -> new ChangeCursor(1, writes.getWriteCount()))),

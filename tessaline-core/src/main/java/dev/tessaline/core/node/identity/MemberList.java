@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param genesis whether the members are the founders, exactly as cluster creation named them
  */
-public record ClusterRoster(ClusterIdentity cluster, List<Member> members, boolean genesis) implements Encodable {
-    public static ClusterRoster decode(WireReader reader) {
-        return new ClusterRoster(ClusterIdentity.decode(reader), reader.readList(Member::decode), reader.readBoolean());
+public record MemberList(ClusterIdentity cluster, List<Member> members, boolean genesis) implements Encodable {
+    public static MemberList decode(WireReader reader) {
+        return new MemberList(ClusterIdentity.decode(reader), reader.readList(Member::decode), reader.readBoolean());
     }
 
     /** Returns the founder whose process is {@code processId}, or null if this is not a genesis record that names it. */

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Serves the local change log to peers, and tells which of their writes this node has applied too. Both come from {@link
  * RecentWrites}, so storage is read only for a peer that has missed a write or lags far behind. Confined to the control loop.
  */
-public final class ChangeFeed {
+public final class ChangeLogServer {
     /** With keys of the maximum size, this many headers still fit in one message. */
     public static final int MAX_PAGE_HEADER_COUNT = 2048;
 
@@ -64,11 +64,12 @@ public final class ChangeFeed {
     /** The writes to {@code ranges} before {@code endNumber} may be gone. */
     private record Erasure(RangeSet ranges, long endNumber) {}
 
-    ChangeFeed(RecordStore store, ChangeLogGaps gaps, Clock clock, RepairSettings settings) {
+    ChangeLogServer(RecordStore store, ChangeLogGaps gaps, Clock clock, RepairSettings settings) {
         this(store, gaps, clock, settings, new RecentWrites(settings.polling().recentChangeBytes()));
     }
 
-    ChangeFeed(RecordStore store, ChangeLogGaps gaps, Clock clock, RepairSettings settings, RecentWrites recentWrites) {
+    ChangeLogServer(
+            RecordStore store, ChangeLogGaps gaps, Clock clock, RepairSettings settings, RecentWrites recentWrites) {
         this.gaps = gaps;
         this.clock = clock;
         this.minWriteAgeNanos = settings.polling().interval().toNanos() * 7 / 8;

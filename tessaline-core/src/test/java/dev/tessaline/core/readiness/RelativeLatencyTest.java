@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class FitnessTest {
+class RelativeLatencyTest {
     private static final LoadSample BUSY_PEER = new LoadSample(64, 10_000, 2000, true, false);
 
     @ParameterizedTest
@@ -22,19 +22,20 @@ class FitnessTest {
         "10, 900000, 2000, FAR_SLOWER"
     })
     void comparesDelaysWithAToleranceForFewEvents(
-            long eventCount, long localMicros, long peerMicros, Fitness expected) {
+            long eventCount, long localMicros, long peerMicros, RelativeLatency expected) {
         LoadSample peer = new LoadSample(64, eventCount, peerMicros, true, false);
 
-        assertThat(Fitness.compare(new LoadSample(64, eventCount, localMicros, true, false), 100, List.of(peer, peer)))
+        assertThat(RelativeLatency.compare(
+                        new LoadSample(64, eventCount, localMicros, true, false), 100, List.of(peer, peer)))
                 .isEqualTo(expected);
     }
 
     @ParameterizedTest
     @CsvSource({"1000, 3000, EQUAL", "6000, 100, SLOWER", "1000, 30000, MUCH_SLOWER"})
-    void replicasBehindProxiesCompareTheirOwnDelays(long localMicros, long roundTripMicros, Fitness expected) {
+    void replicasBehindProxiesCompareTheirOwnDelays(long localMicros, long roundTripMicros, RelativeLatency expected) {
         LoadSample peer = new LoadSample(64, 10_000, 1000, false, false);
 
-        assertThat(Fitness.compare(
+        assertThat(RelativeLatency.compare(
                         new LoadSample(64, 10_000, localMicros, false, false), roundTripMicros, List.of(peer, peer)))
                 .isEqualTo(expected);
     }
@@ -43,23 +44,24 @@ class FitnessTest {
     void bestReplicaKeepsItsShareHoweverSlowItIs() {
         LoadSample coldPeer = new LoadSample(0, 10_000, 100, false, false);
 
-        assertThat(Fitness.compare(new LoadSample(64, 10_000, 30_000, true, false), 100, List.of(coldPeer)))
-                .isEqualTo(Fitness.MUCH_FASTER);
+        assertThat(RelativeLatency.compare(new LoadSample(64, 10_000, 30_000, true, false), 100, List.of(coldPeer)))
+                .isEqualTo(RelativeLatency.MUCH_FASTER);
     }
 
     @Test
     void onlyCoordinatorIsNotSlowerThanIdlePeers() {
         LoadSample idlePeer = new LoadSample(64, 0, 0, false, false);
 
-        assertThat(Fitness.compare(new LoadSample(64, 700, 13_000, true, false), 100, List.of(idlePeer, idlePeer)))
-                .isEqualTo(Fitness.EQUAL);
+        assertThat(RelativeLatency.compare(
+                        new LoadSample(64, 700, 13_000, true, false), 100, List.of(idlePeer, idlePeer)))
+                .isEqualTo(RelativeLatency.EQUAL);
     }
 
     @Test
     void shedsNoLoadOntoAPeerThatIsAsSlow() {
         LoadSample slow = new LoadSample(64, 10_000, 500_000, true, false);
 
-        assertThat(Fitness.compare(slow, 100, List.of(slow, BUSY_PEER))).isEqualTo(Fitness.EQUAL);
+        assertThat(RelativeLatency.compare(slow, 100, List.of(slow, BUSY_PEER))).isEqualTo(RelativeLatency.EQUAL);
     }
 
     @Test
@@ -67,7 +69,7 @@ class FitnessTest {
         ShareController controller = new ShareController(true);
         for (int second = 0; second < 100; second++) {
             LoadSample slow = new LoadSample(controller.getShare(), 10_000, 500_000, true, false);
-            controller.addSample(Fitness.compare(slow, 100, List.of(BUSY_PEER.withShare(0), BUSY_PEER)));
+            controller.addSample(RelativeLatency.compare(slow, 100, List.of(BUSY_PEER.withShare(0), BUSY_PEER)));
         }
 
         assertThat(controller.getShare()).isBetween(22, 32);
@@ -77,7 +79,9 @@ class FitnessTest {
     void timeoutsCountOnlyOnACongestedLink() {
         LoadSample onlyTimeouts = new LoadSample(64, 100, 0, false, true);
 
-        assertThat(Fitness.compare(onlyTimeouts, 2000, List.of(BUSY_PEER))).isEqualTo(Fitness.EQUAL);
-        assertThat(Fitness.compare(onlyTimeouts, 200_000, List.of(BUSY_PEER))).isEqualTo(Fitness.FAILING);
+        assertThat(RelativeLatency.compare(onlyTimeouts, 2000, List.of(BUSY_PEER)))
+                .isEqualTo(RelativeLatency.EQUAL);
+        assertThat(RelativeLatency.compare(onlyTimeouts, 200_000, List.of(BUSY_PEER)))
+                .isEqualTo(RelativeLatency.FAILING);
     }
 }

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * Asks every member once which ranges it holds records of, on behalf of all ranges that this node recovers. A member whose tokens have
  * changed is not near its old ranges, and asking all members per range would not scale. Confined to the control loop.
  */
-public final class CopyCensus {
+public final class CopyLocator {
     private final OwnershipContext context;
     private final MemberPoll<Empty, CopyReport> poll;
     private final Map<NodeId, RangeSet> copiesById = new TreeMap<>();
@@ -30,7 +30,7 @@ public final class CopyCensus {
     private final Map<TokenRange, List<NodeId>> holdersByRange = new HashMap<>();
     private boolean polling;
 
-    public CopyCensus(OwnershipContext context, Rpc rpc) {
+    public CopyLocator(OwnershipContext context, Rpc rpc) {
         this.context = context;
         this.poll = new MemberPoll<>(
                 context.environment(),

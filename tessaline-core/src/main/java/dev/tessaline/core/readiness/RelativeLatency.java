@@ -7,7 +7,7 @@ import java.util.LongSummaryStatistics;
  * How a node's requests fare, compared with those of the slowest peer that would take its slots. Load slows all alike, and the best
  * replica of a range never gives up its share.
  */
-enum Fitness {
+enum RelativeLatency {
     MUCH_FASTER,
     /** The node and its peers have too little load for a gradual start to matter. */
     IDLE,
@@ -36,7 +36,7 @@ enum Fitness {
     private static final int INDISPENSABLE_SHARE = 24;
 
     /** {@code roundTripMicros} is the time until the first of {@code peers} answered. */
-    static Fitness compare(LoadSample local, long roundTripMicros, List<LoadSample> peers) {
+    static RelativeLatency compare(LoadSample local, long roundTripMicros, List<LoadSample> peers) {
         if (peers.isEmpty()) {
             return DISCONNECTED;
         }
@@ -80,7 +80,7 @@ enum Fitness {
         return ratio > 1.4 ? SLIGHTLY_SLOWER : ratio > 0.25 ? EQUAL : MUCH_FASTER;
     }
 
-    boolean isUnfit() {
+    boolean isDegraded() {
         return compareTo(SLOWER) >= 0;
     }
 }
