@@ -80,3 +80,12 @@ The nodes held about 50 MB each, not the goal's 5 GB. `churn-slow-cpu` and `vaca
 
 This scenario is weaker than intended. A closed loop of 1,024 requests per node underestimates the capacity, most of all where packets are the limit, so
 three times that peak is less than three times the capacity. And three nodes do not reproduce the collapse that 0.4.0 showed on six.
+
+## A week of the fleet's life, on 0.7.0
+
+Two questions need separate machines:
+
+- Do a death, its healing, a rack's power loss, five joins and two leaves pass unattended over a network, at 11,250 requests/s per node through proxies, with gigabytes per node?
+- Do clones, exports and promises survive a power loss that drops unsynced writes? SIGKILL keeps the page cache, and the emulated power losses predate those files.
+
+The smallest cluster for them has two replica groups, one spare, five joiners and one application host per rack.
