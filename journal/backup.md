@@ -237,7 +237,7 @@ With the controller, the two builds alternated twice:
 The builds also differ by an hour of other changes, which may explain the usual p99; we did not separate that.
 
 **The goal of 150 MB/s with a p99 within 1.5 times is not met in one run.** Here the rate is reached at 1.9-4.2 times the p99, on cores that are nearly full. On
-[separate machines](../docs/backup.md#speed), the ratio is 1.0-1.4 at 63-71 MB/s. There, the store took over a core and allowed 105-126 MB/s without clients, and the controller yields to the machines' noise.
+[separate machines](#the-speed-of-050), the ratio is 1.0-1.4 at 63-71 MB/s. There, the store took over a core and allowed 105-126 MB/s without clients, and the controller yields to the machines' noise.
 With one store machine, it was 16-44 MB/s with the controller and 70-91 at a fixed rate. Untried: a machine with four cores per node, a store that keeps up and no steal time; and
 copying compressed values as they are, which needs a new format.
 
@@ -261,3 +261,25 @@ A node runs up to four tasks, each with one data file in memory, and for `create
 
 The restores ran `backup restore` beside `bench --setnewer-ttl 3600 --write-fraction 1`, with no read-back.
 A restore writes the first several GB of each node uncompressed: 10 GB that had taken 4 GB on disk needed over 8 GB.
+
+## The speed of 0.5.0
+
+Backups and restores use what clients leave, and at most `--stream-rate`. A full backup costs 4-5 ms of CPU per MB.
+
+These runs are of release 0.5.0, whose backup threads had a lower priority, so p99 may now be higher. They had 10 GB per node in values of 16 KB, on clusters of three and of six nodes. A backup writes a third of that per node, and a restore loads all of it. Each node had a virtual machine with 4 cores and
+`--memory 4g`, and 2 more cores for its part of a SeaweedFS store. That store, the network and up to 48% of steal time limited the rates.
+
+| Operation | Requests/s per node | Runs | MB/s per node | Clients' p99 without it, ms | With it, ms |
+|---|---|---|---|---|---|
+| Full backup | 11,250 | 4 | 63-71 | 13-28 | 17-30 |
+| Full backup | 0 | 2 | 90-114 | | |
+| Incremental backup | 11,250 | 2 | 425-521, mostly only compared | 13-23 | 19-25 |
+| Restore, with verifying | 3,750 reports | 2 | 52-61 | 13-14 | 19-23 |
+
+The restore's p99 is that of its median second, and its keys were read back only in another run. At the lowest rates, 150 GB per node take 13 minutes to back up and 48 to restore (extrapolated).
+A faster store costs more latency: three nodes of 2 cores on one machine wrote 135-198 MB/s each, and p99 rose from 3-5 ms to 9-19 ms (four windows of 8 s).
+
+```sh
+bin/tessaline bench backup --to DIRECTORY --cores-per-node 2 --keys 100000 --cold-keys 590000 --rate 33750
+bin/tessaline bench backup --to s3://BUCKET/PREFIX --hosts HOST:PORT,... --restore-hosts HOST:PORT,...
+```

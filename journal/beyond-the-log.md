@@ -9,7 +9,7 @@ version is needed.
 
 All experiments ran on 8-vCPU virtual machines of differing and varying speed, so only figures within a row compare. A
 fresh page was dear there: clearing it was half of the compaction thread's profile.
-[storage.md](../docs/storage.md#measured-speed) has the results at full scale.
+[measurements.md](measurements.md#measured-speed) has the results at full scale.
 
 ## Each change
 

@@ -47,7 +47,7 @@ confirmations above came after more than three minutes of load.
 
 ## Alternated trials
 
-The three separate durable trials of [performance.md](../docs/performance.md) are from commit 5188244, alternated with Tessaline after 45 s of
+The three separate durable trials of [measurements.md](measurements.md#other-systems) are from commit 5188244, alternated with Tessaline after 45 s of
 warm-up. Cassandra's peak matched the trials above. Its rate was 13% lower, one step of the search: about 17,600/s failed the 60 s
 confirmation three times, with a write p99 of 28-57 ms. Tessaline's rate rose from 390,000/s at e5d5481, which was not
 alternated with these trials.

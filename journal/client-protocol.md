@@ -153,3 +153,20 @@ The last row was the worst gap, and binary values in `export` the next. Old and 
 
 go-redis 9.18 was run with its defaults only, as the metadata store client of SeaweedFS 4.18. It leaves a failed node only at its periodic reload.
 The longest request to SeaweedFS took 4.8-8.4 s after `kill -9`, with one error in three runs, and 9-18 s after `SIGSTOP`. It got no wrong answer.
+
+## The recommended settings, measured
+
+A machine that loses power closes no connection. The other nodes drop it from their slot maps within about 4 s, but a cluster client with default settings waits for it for up to minutes.
+These settings shorten that wait. The figures are from `SIGSTOP` of one of four local nodes, with one sequential caller per library, in three runs (two of redis-py 8.1, one of 4.3).
+
+| Library | Settings | Longest call | Errors |
+|---|---|---|---|
+| Jedis 8.0 | `topologyRefreshPeriod` of 5 s | 6.3-6.4 s | 0 |
+| Jedis 8.0, pipelines | The same | 4.0 s | 2-3, in the first 8.0 s |
+| Lettuce 7.9 | `timeout` of 2.5 s, `connectTimeout` of 1 s, `enablePeriodicRefresh` every 5 s | 2.5 s | 2-4, in the first 8.3 s |
+| redis-py 8.1 | `socket_timeout=2.5, socket_connect_timeout=1` | 5.0-5.1 s; 13.6 s with version 4.3 | 0 |
+| ioredis 6.2 | `slotsRefreshInterval: 5000, redisOptions: { socketTimeout: 2500, connectTimeout: 1000 }` | 3.6-5.2 s | 0 |
+| node-redis 6.4 | `topologyRefreshOnReconnectionAttemptStrategy: 500, defaults: { pingInterval: 1000, socket: { socketTimeout: 2500, connectTimeout: 1000, reconnectStrategy: 200 } }` | 3.1-3.5 s | 2, in the first 6.2 s |
+| go-redis 9 | `ClusterStateReloadInterval` of 1 s, `ReadTimeout` of 2.5 s, `DialTimeout` of 1 s | Not measured | |
+
+go-redis drops a failed node only at its periodic reload. With its defaults, requests [took up to 18 s](client-protocol.md#go-redis-with-its-defaults).

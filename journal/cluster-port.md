@@ -82,3 +82,55 @@ Of 18 edits that each broke one rule in `resp.slots`, `RedirectorTest` caught 8.
 - A waiting command holds up its connection for up to 1 s. If the target has died and the library resends the earlier command to this node, that one runs second.
 - [Libraries still reorder writes](bugs/bug-K2-K3-K10-client-reordering.md) when they switch nodes. In 40 changes of the mock's map with about 28,000 keys, and without the exemption for ordered pipelines,
   ioredis left 100-133 stale keys under Redis's rule and 72-96 under limited redirects. node-redis left 9-16 with push messages alone, so those honor the exemption too.
+
+## The rules of 0.7.0
+
+### Slot hints
+
+`CLUSTER SLOTS`, `SHARDS` and `NODES` return the slot map. It assigns each hash slot to one of its replicas, in proportion to the
+nodes' weights. The map is only a hint: another node serves the command too, at the cost of one more network hop.
+
+A node gets fewer slots while it is not fit to serve them. It logs those changes, and exports its share as `tessaline_slot_share`.
+
+| Node | Its slots |
+|---|---|
+| DOWN, stopping, or refusing connections | None |
+| Restarted | None until it has caught up. Under load it then takes its share over 7 s. |
+| Joining or leaving | Those that it holds. A new replica group takes a slot once two of its members hold it. |
+| Over twice as slow as both other replicas for 2 s | Fewer, step by step, until it keeps up. It tries for more after 8 to 128 s. |
+| Cut off from the other racks, or timing out on a link that is congested or loses large packets | None after 3 s. It fails `/ready`, and redirects its cluster clients. |
+| Holding ranges outside its replica group, in a cluster of over about 12 nodes | None of those ranges |
+
+Nodes are compared with each other, so overload of the whole cluster moves no slot. If all replicas of a slot are unfit, all serve.
+
+The map names each node's **cluster port**, which is its client port + 3000. A cluster client can start from either port. `CLUSTER SLOTS` also lists each node's client port once, as its replica.
+
+### Redirects
+
+Only the cluster port sends `MOVED`, so a plain client on the client port never gets it. `CLIENT NO-REDIRECT ON` disables it for a connection to the cluster port too.
+A redirect only serves to make a client reload its map, and a redirected command has not run.
+
+| The node | It sends `MOVED` |
+|---|---|
+| Has lost slots, as in a join | Once a connection has sent it other nodes' slots for 10 s, with no gap of 3 s and no further change of its slots. A periodic reload comes first. |
+| Reduces its share, or is cut off | After 0.5 s |
+| Stops | At once |
+
+It first redirects one command, and a second later every misrouted one. The target is never a node that it suspects of having failed.
+A RESP3 connection that has sent `CLIENT MAINT_NOTIFICATIONS ON` gets the push message `SMIGRATED` instead, 3 s after the node has lost slots, and in the other two cases at the same time as above. It reaches an idle client too, but names no IPv6 address.
+
+These connections are served instead, because a redirect could fail or reorder their commands:
+
+| Connection | Is redirected only |
+|---|---|
+| Pipelines dependent commands, such as a `SET` and a `GET` of one key | By a node without slots, or if the client is choosing nodes at random. It gets push messages only from a node without slots. |
+| Has sent a command on several slots in the last 10 s | By a stopping node, after 5 s if it pipelines, or by a node that has given up its share and has failed a command of the connection since |
+| Jedis, whose pipelines throw on `MOVED` | Outside a pipeline, and after the 10 s unless the node has given up its share. A pipeline with one command for the node looks like a plain call. |
+| node-redis, whose `execAsPipeline` throws on `MOVED` | Outside such a pipeline, unless the node has given up its share. One whose first command has 16 KiB or more looks like a plain call. |
+
+Later commands of a redirected slot follow it to the same node. A library may still send a new command there before it has read those redirects, as ioredis does.
+A command cannot follow if the slot has moved again, if its target may have failed, or if the command has several slots. It then waits until a second has passed since the redirect, in which the client repeats the earlier one.
+It gets `NOTREADY` instead if it was sent before the redirect, or in a pipeline of Jedis, redis-py or go-redis, which would await its reply first.
+
+**A command on several slots** is never redirected. Redis Cluster refuses all such commands; a library that allows them, such as ioredis, sends them to the node of their first key.
+In cluster mode it therefore has no order with other unanswered commands on its keys, which can go to other nodes.

@@ -97,3 +97,31 @@ so `import` lowers them and says so.
 wrong answer. Three failed because the recovery check did not expect a key to expire and be purged during a recovery. In two, its
 hundreds of keys made a comparison cost 9 s of a 5 KB/s throttle, and repeated comparisons between two healthy nodes slowed a move
 past its deadline. [streaming.md](streaming.md#sharing-the-rate) has the cause.
+
+## The rules of 0.7.0
+
+### Cluster time
+
+Versions, expiry, `TTL`, `TIME` and the limit on event times use **cluster time**, not a node's wall clock. The wall clocks of one
+rack may be wrong by any amount, from before a start or by a jump, without causing a wrong answer. If another rack is down too, some requests can be refused. Linearizability depends on no clock.
+
+Cluster time advances with a node's monotonic clock. Once a second, the node reads the clock of a random node in each other
+rack, and moves its time only as far as needed to reach the median of the three racks. For its first estimate, and any step over 100 ms,
+it asks up to five nodes per rack. A rack counts toward such a step only if most of those that are UP answer. Nodes agree within about one round trip.
+
+### Other clock faults
+
+- If clocks differ within several racks and all racks answer, the running nodes keep their time if they agree on it. Otherwise the median of all wall clocks decides.
+- If the clocks of two or three racks are stepped together, cluster time follows within about a second, and the log says so. After a step back, recent writes can be far in the future.
+- After a node starts, resumes from a suspend or sees its wall clock jump, commands that need the time wait for a second rack. That normally takes one round trip. Without a second rack they get `NOQUORUM`.
+- After a virtual machine's pause that stopped its wall clock too, commands on keys wait a few round trips for the correct time. `TIME` is behind for up to a second.
+- If a node's wall clock and monotonic clock jump ahead together, commands on keys wait for the correct time in the same way, and so does `TIME`.
+- A pause or a jump of all clocks by under 1 s is corrected within a second. While a rack is down, it lasts until that rack returns.
+
+While one rack is down or cut off:
+
+- If another rack's clocks are wrong, cluster time stays correct. A node that restarts takes it from a running one, if that agrees with its own last time.
+  If no reachable node has kept the time, as after a power loss of all, it stays correct if the clocks were already wrong by as much before or were reset to before the machines' previous start, and is otherwise only bounded.
+- The time is also only bounded after a pause that stopped the wall clocks of a second rack, even if the remaining rack restarted or was suspended meanwhile. The same holds if the wall clocks and monotonic clocks of a second rack jump ahead together, or if a whole rack reboots with clocks that are newly wrong but not reset,
+  because the nodes cannot tell these cases apart.
+- If one pause stops every clock of both other racks, no node can observe it. Cluster time is behind by that pause until both racks' wall clocks are corrected, or the third rack returns.

@@ -5,7 +5,7 @@ One timestamp served as version, event time, write time and purge round. And `DE
 offsets of microseconds and six kinds of hidden records. Each fix added a second record that could disagree with the first.
 
 **Decision.** Each key has a durable promise, which makes its register in-place Paxos, and the record states its floor and its times.
-[docs/conditional-writes.md](../docs/conditional-writes.md) has the rules. [Storage](promise-storage.md), [repair](promises-in-repair.md), [the jobs](jobs-on-proposals.md)
+[docs/conditional-writes.md](../docs/conditional-writes.md) and [a later section](#the-rules-of-070) have the rules. [Storage](promise-storage.md), [repair](promises-in-repair.md), [the jobs](jobs-on-proposals.md)
 and [the checks](checking-conditional-writes.md) have their own entries.
 
 ## Options, by argument
@@ -82,3 +82,47 @@ Neither was letting a waiting `SET` count as overwritten by another's proposal, 
   Splitting such batches beforehand on keys with reports was built and deleted. It first caused a livelock of `SET`, `GET`, `DEL`, and then failed 4,587 commands of a pipeline of 3,000 `SET`s and `DEL`s, each in a batch of its own.
 - **A pooled batch must drop its links.** A spare batch kept its neighbour in the hash bucket, and through it the large value that a conditional write had read. A model tester ran a 512m node out of heap in a minute that way.
   The simulator has no heap, and could not find it.
+
+## The rules of 0.7.0
+
+### The record
+
+A version only orders the records of a key. Everything else is in an optional extension of the header, which a key
+with only blind writes at cluster time lacks.
+
+| Field | Meaning | Without an extension |
+|---|---|---|
+| Promise | The highest ballot that was prepared for the key. It is **open** while it is above the version. | None |
+| Floor | The key ignores reports up to this time. | The version |
+| Event time, write time | For `GETRECORD` and `restore --match` | From the version |
+| Type | A string, or a hash, whose value has a floor for each field. The key's floor is at least the highest of those. | A string |
+| History | The version of the last blind write, and the ballots of up to 32 changes since: the last of each data loop within 10 s | The version |
+
+Replicas merge every store. The higher version wins, and keeps the higher of the two promises. So
+repair and moves copy promises with the records, and need no step of their own.
+
+### Retries
+
+A store that has missed its votes is on some disks, and another proposal may build on it. Before it evaluates a command
+again, the coordinator therefore looks for its earlier attempts in the history:
+
+| The history shows | Outcome |
+|---|---|
+| An attempt, or a change that descends from one | The command has taken effect, with that attempt's reply. |
+| A later blind write | A `SET`, and what follows it in its batch, counts as made just before that write. Any other write is `UNCERTAIN`. |
+| No longer every change since the attempt | `UNCERTAIN` |
+| Anything else | The command has not taken effect, and runs again. |
+
+So without any fault, a proposal can end `UNCERTAIN` only if it loses a race against another one, and a blind write
+follows before it has found out. That takes a report whose event time is ahead, or a stall or syncs that outlast the lead of its ballot.
+
+A job's write also has a request id, which the history keeps, so that it can be sent again.
+
+### Contention
+
+A coordinator that finds another's promise open polls until it closes, and outbids it only after several times the
+duration of a prepare. Of those that prepare at once, the one that has waited longest wins.
+
+The ballot of a conditional write is ahead of cluster time by 1/64 to 1/32 of the request timeout: 28 to 56 ms by
+default, and up to eight times that while syncs are slow. Its floor is not. A `SET` or a report of that key within this
+time is a proposal too, and so keeps the history that a racing coordinator needs.

@@ -90,3 +90,48 @@ At 10,000 requests/s on four vCPUs, plain and cluster clients also went through 
 In the second run, 19 of 85,690 conditional writes ended `UNCERTAIN` during the nine faults of nodes: 1 in the kill, 2 in the silent death, none in the pause and the two cuts, 1 each with the slow disk and link,
 10 in the restarts and 4 in the rack outage. That count includes lost races, which need no fault.
 A later run had 18 of 85,970, and no failed read or blind write. A defect of the audit, since fixed, ended it before the check of the history.
+
+## The first two runs in full
+
+Six nodes of 2 cores shared 32 AMD EPYC vCPUs and one disk with the generator, which sent `MGET`s across slots and never retried. Each mode ran at 70% of its own closed-loop peak.
+The plain client had a balancer's health check every second. The target for proxies is no failed request, and a worst second's p99 within 10 ms or twice the steady value, which was 7-9 ms apart from stalls of the host or disk. Bold figures miss it.
+Proxies had two runs: a development build at 599,000 requests/s, and this release at 793,000.
+
+| Event | Proxy: failed | Worst second's p99 in ms, first and second run | `UNCERTAIN` of conditional writes | Plain, 414,000/s: failed | Cluster, 527,000/s: failed |
+|---|---|---|---|---|---|
+| A node is killed | 0 | **21**; 17 | 4 of 9,834 | 39,352\* | 6,481\* |
+| A node dies silently | 0 | 8.6; 12 | 1 of 10,438 | 47,018\* | 283,735\* |
+| A node returns, twice | 0 | **35**, 14; **69**, **58** | In the two rows above | 0\* | 10\* |
+| A node pauses for 2 s | 0 | **23**; **27** | 0 of 1,991 | 112 | 37 |
+| A node loses all packets | 0 | **20**; 9.8 | 1 of 4,089 | 90,520 | 149,911 |
+| A node is cut off from its peers | 0 | **18**; 11 | 1 of 3,878 | 153,565 | 129,039 |
+| A slow disk | 0 | 11; 11 | 0 of 3,662 | 0 | 0 |
+| A link of 20 Mbit/s | 0 | **56**; **32** | 0 of 3,498 | 209,766 | 46,321 |
+| A rack is killed | 0 | **107**; **228** | 3 of 10,859 | 42,249 | 316,318 |
+| A rack returns | 0 | **57**; **105** | In the row above | 0 | 0 |
+| Six graceful restarts | 0 | **301**; **177** | 8 of 37,721 | 0† | 0† |
+| Violations | 0 in 752 M requests | | | 0 in 3.3 M† | 0 in 3.6 M† |
+
+The last three columns have one run per cell. \* ran at 277,000 requests/s, and † at 10,000 on four vCPUs, through all these faults. The other plain and cluster cells shared the machine, and ended before the final check.
+The conditional writes are those of `bench audit --scenario proxies` on four vCPUs, and include lost races.
+
+- **The longest delays through proxies** are their full collections and stalls of the shared disk ([causes](faults-through-proxies.md)).
+- **Without proxies, a node's clients wait or fail with it.** A pause or a slow disk gave them a p99 of 1-3 s.
+- **With cluster clients, two nodes of a group must be able to carry the load of three.** That is the likely reason why their p99 stayed above 1 s through most faults at 70% of the peak. Keep CPUs and links below about half of their capacity.
+
+```sh
+# For the other modes, replace --proxies 9 by --routing plain --health-check-ms 1000, or by --routing slots.
+bin/tessaline bench scenario kill-node pause-node slow-disk disconnect-node isolate-node slow-link kill-rack silent-death rolling-restart \
+  --proxies 9 --nodes 6 --cores-per-node 2 --memory 3g --keys 500000 --threads 4 --peak-fraction 0.7 --mget-fraction 0.2 --timeout 3 \
+  --warm-up 10 --hold 7 --no-audit
+```
+
+**With cluster clients and more headroom,** a kill failed 1,502 of 19.4 million requests in one run, all at the killed node and in the first second. None failed in its return, whose worst second had a p99 of 7.9 ms against a steady 6.4.
+
+```sh
+bin/tessaline bench scenario kill-node --nodes 6 --cores-per-node 3 --memory 3g --keys 500000 --threads 4 --rate 150000 \
+  --routing slots --mget-fraction 0.2 --timeout 3 --warm-up 20 --hold 20 --outage 20 --no-audit
+```
+
+**A vacancy and a node without a group** left 24 nodes on 8 vCPUs with 87%, 93%, 101% and 132% of their closed-loop peak in four runs of
+`bench scenario vacancy --nodes 24 --keys 200000 --routing slots --mget-fraction 0.2 --split-mgets`. The later measurement has the warmer JVMs. Every sampled key went straight to a replica.

@@ -89,3 +89,25 @@ Two questions need separate machines:
 - Do clones, exports and promises survive a power loss that drops unsynced writes? SIGKILL keeps the page cache, and the emulated power losses predate those files.
 
 The smallest cluster for them has two replica groups, one spare, five joiners and one application host per rack.
+
+## The published run of 0.5.0
+
+Each node had a virtual machine of 8 vCPUs and `--memory 8g`; with the joiners that is 496 cores. 32 generators sent
+1.5 M writes and 3 M reads per second on 40 M keys. They flushed every 15 ms, which counts as latency, and each had its own hot keys. The network is a tunnel on the
+same vCPUs, with a round trip of 1-3 ms. The 62 servers were those with the least steal time among 76, in a test of 12 s, and the worst 19 of them formed one rack.
+
+**In one run of 1.54 billion requests, the checker found no violation, and no node refused a request.**
+
+| Phase | Median, ms | p99, ms | p99.9, ms | Worst 10 s, p99 in ms | Failed requests |
+|---|---|---|---|---|---|
+| Steady, 100 s | 28 | 117 | 230 | 147 | 0 |
+| One machine has no power, 30 s | 27 | 7,400 | Failed | 9,400 | 132,462, all sent to it within 2 s |
+| It returns, 35 s | 26 | 11,100 | 18,600 | 12,700 | 0 |
+| Five join and two leave, 144 s | 26 | 97 | 143 | 119 | 0 |
+
+![Latency percentiles per second](images/fleet-load.png)
+
+**A group runs at the speed of its second-fastest member.** The host of another member of the failed machine's group was withholding 3 of its 8 vCPUs. That group served
+about 150,000 of its 237,000 requests/s at first, and the rest waited in the clients for up to 20 s. The backlog cleared 50 s after the loss, once the steal time had fallen.
+On such hosts, this load needs about 720 cores to survive a failure without a backlog (extrapolated). In a run on 30 machines at the same load per node, where both
+other members were healthier, p99 was 540 ms in the 10 s of the loss and 117-169 ms until the return.

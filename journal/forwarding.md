@@ -120,3 +120,24 @@ The audit still does not pass on three vCPUs, which are saturated: nodes logged 
 | Shortened to eight deaths, with leases logged | 27 answers came after over 450 ms of silence. One lease ended at a live home, after 779 ms, while three spares started and no check ran. The only violation was a `DEL` that timed out at a node which logged no failed forward. |
 
 Most of these calls were on keys that also get reports, which are not forwarded. The next step is a full run with a CPU per node, to separate that contention from the lack of CPU time.
+
+## The rules of 0.7.0
+
+A key completes one proposal at a time. So a coordinator that has lost a race, or finds another's ballot ahead of
+cluster time, **forwards** its waiting commands to the key's **home**: one data loop of one owner, chosen by the token.
+There the commands of all nodes and proxies share their proposals. A key that one coordinator uses at a time is never
+forwarded.
+
+1. The coordinator asks the home for a **ticket**, with its process id and its clocks. Without an answer in two hedge
+   delays, the next owner is the home. If none answers, the coordinator proposes by itself.
+2. It sends the commands with a **lease** in those clocks: at most half of the request timeout. It repeats the message until the results arrive, and
+   extends the lease while the home answers, or is UP and the key's other commands have half of their timeout left.
+3. That process runs the message once, and gives no write a version after the lease.
+
+If the home fails in between, the writes end `UNCERTAIN` with the lease, and a read that one of them follows on its
+connection gets `NOQUORUM`. The key's other commands at that coordinator then run, and may query until 11/12 of their timeout. Reads alone return from a home that
+fails within milliseconds. A home that stops with SIGTERM first finishes its batches, and returns new ones.
+
+A batch is not forwarded if it has a `SET`, a report, the write of a job, or a value or argument above 64 KiB, or if it
+has been stored already. Send the conditional writes of a busy key with a larger value through few connections, or some
+time out. A data loop holds at most 16 MiB of forwarded commands, and returns the others.

@@ -55,3 +55,23 @@ finished and voted with one witness. A rebuild in another rack then waited for t
 
 The first draw of a full disk almost never reached a takeover, which needs a restart, a leave and 15 s. The schedule now runs that
 sequence as one fault, and counts it only if a claim appears.
+
+## The rules of 0.7.0
+
+A disk is full when less than 1 MiB is free, or a write fails for lack of space. The node then refuses writes, and `tessaline status` counts its ranges as under-replicated.
+It still serves clients, so it fails `/ready` only if it starts in that state. **Restart no node of another rack** until you have done one of these:
+
+| Action | Result |
+|---|---|
+| Free or add space | The node resumes within about two seconds once there is room for a checkpoint (1/32 of the log, or up to 16 MiB of a small one), any pending compaction, what it has used of the reserve (see below), and 8 MiB more. |
+| Add a node to the rack | The full node hands off ranges, reclaims their space 10 to 20 s after the last, and resumes if that frees enough. |
+| `tessaline leave` | It hands off all ranges and exits. |
+
+`remove`, `cancel` and a restart work as well, but the node receives no range and no missed write until it has space. A restarted
+node that has missed writes does not vote, so a join or leave takes its ranges from the other two racks after 15 s.
+
+These operations use space that the file `RESERVE` has set aside. It has 4 MiB until less than 4 GiB plus the space for two compactions is free. It then grows to the
+size of the tables, between 32 MiB and 128 write buffers (8 GiB), but never takes more than it leaves free. If another program fills a large disk at once, the reserve can be
+too small for a compaction. Handed-off ranges then keep their space until you free some.
+
+If `records/` is a volume of its own, it has a second `RESERVE`, and the disk counts as full when either volume is. The log names the full one. `status` and the metrics show the space of `records/`.

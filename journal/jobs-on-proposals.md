@@ -88,3 +88,20 @@ Seven mutations were each caught: no revision condition, no request id lookup, n
 - A resent write applies twice if eight or more proposals, or a `DEL` and its purge, came between its attempts. Both attempts are within the job's run.
 - A restore rewrites every matching key, so the next backup does too.
 - A running import of a report now replaces an earlier report that a client restores between its read and its write. 0.6.0 kept the client's if a `DEL` preceded it. Both orders are valid.
+
+## The rules of 0.7.0
+
+Once a restore, `abandon-restore` or `import` has ended, none of its writes replaces a later `SET`, `DEL`, restore or import, however long a node or a
+message was delayed. For `restore --match` and `import`, that includes an end by a failure or a kill.
+
+Those two read the revision of a key, prove that the command still runs, and then write only if the key still has that revision. Every later write changes it, so the argument [relies on no clock](jobs-on-proposals.md).
+If a client writes the key between the read and the write:
+
+| The client's write | Result |
+|---|---|
+| Is a `SET`, or a report that is later than the job's write | It stays, as if the job had written just before. On a key whose timestamp is in the future, the next row applies. |
+| Is any other | The job reads the key again and decides anew. After 500 such attempts it names the key and exits with 1. |
+
+A value without an event time counts as written when the job read its key, and ignores the reports up to then. A job writes a key once, also if it resends the write after a timeout, unless eight other writes or a purge of that key came between the attempts.
+
+`import` and `restore --match` need release 0.7.0 on every node.

@@ -59,7 +59,7 @@ A peer is asked only at the start, so one that is down then reports nothing late
 The two racks have the clocks, disks and messages of a run without the pause, which must be served. A correction of one rack's wall clocks equals a jump of those clocks, which must change no answer ([K4](bugs/bug-K4-two-racks-paused.md)).
 Keys then expire late, and a write gets too early a floor, as under clocks that are behind. Conditional writes rest on no clock, and stay linearizable.
 
-**Checked:** the other sources of time. Senders' event times may be wrong by any amount, and the remembered time and the boot clock stop too. A pause of only one of the two racks is [noticed](../docs/time.md#other-clock-faults).
+**Checked:** the other sources of time. Senders' event times may be wrong by any amount, and the remembered time and the boot clock stop too. A pause of only one of the two racks is [noticed](cluster-time.md#other-clock-faults).
 
 ## A volume runs elsewhere while two machines are paused
 

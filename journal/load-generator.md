@@ -72,3 +72,35 @@ more cores above 1,500,000 requests/s. Deletes and `--history` make every read t
 | `new-cluster` | Within 2 times in the first 15 s |
 | `overload` | 90% of the peak is served, and p99 is within 2 times in every second from 3 s after the overload ends. `--disk-mb` makes the disk the limit. |
 | `vacancy` | 90% of the peak with complete groups, and 95% of keys go straight to a replica |
+
+## The windows of the scenarios
+
+```sh
+bin/tessaline bench scenario kill-node slow-cpu rolling-restart --routing slots --mget-fraction 0.2 \
+  --nodes 6 --cores-per-node 2 --memory 4g --keys 1000000 --rate 200000 --threads 4 \
+  --warm-up 30 --hold 20 --outage 60 --no-audit --plot latency.png
+```
+
+fault-testing.md describes the scenarios. With `--routing slots`, clients learn of a fault only from the
+cluster; by default they avoid the node beforehand. `--proxies` does not steer them either, and `--routing plain --health-check-ms 1000` only as a balancer does that polls `/ready` every second. `--peak-fraction 0.7` replaces `--rate` by 70% of the closed-loop peak. Joining nodes get cores of their own. `--no-audit` replaces the final check of the
+disks by a read-back.
+
+Each event prints a `RESULT` line that compares the p99 of its worst **window** with that of the steady phase at the start. The line `no fault` does the same for
+the steady phase itself. A line also says whether the event met the scenario's [target](load-generator.md#targets-of-the-scenarios), but a miss does not fail the run.
+At the end, `FAILURES` lines count each phase's failed requests by the node to which they were last sent. A node is `affected` while the scenario breaks or removes it:
+
+    FAILURES node killed: 7769 at 127.0.0.1:29852 (affected) {DISCONNECTED=1622, UNREACHABLE=6147}
+    FAILURES node restarts: 0
+
+A `SUMMARY` line also gives each event's failed requests and its worst second from the very start. It says `met` if none failed, and that second's p99 was within 10 ms or twice the steady value.
+
+| Event | Windows |
+|---|---|
+| `churn`, `churn-slow-cpu` | Every 10 s |
+| `rolling-restart`, and the node's return in `kill-node` | Every second, until each node has its slots again |
+| `kill-node`, `pause-node`, `isolate-node`, `slow-disk`, `slow-link`, `slow-cpu` | Every 5 s, from 10 s after the fault begins |
+| `new-cluster` | The first 15 s |
+| `overload` | Every second, from 3 s after the overload ends |
+
+`overload` and `vacancy` also compare the served rate with the peak. In `overload`, the peak is the highest closed-loop rate, before or after, with 256 to 16,384 requests per node.
+A node has at most `--threads` × `--connections` × `--pipeline` requests to answer. The rest wait in the generator, and count towards the time to recover. `--disk-mb` makes the disk the limit.

@@ -29,7 +29,7 @@ Considered and not built:
 | A second thread writes the frame while the first copies it to memory, three alternating runs | Peak from 591,000-616,000 to 643,000-651,000 writes/s. At 500,000/s, p99 from 7-14 ms to 4-5 ms, for 0.1-0.5 µs more CPU |
 | Caching only the values of keys that were read here, with 5 M keys | 0.099 disk reads per write in the first round and 0.059 in the second, or 9% of the value reads. Caching all values was estimated at 16%, and not measured |
 
-[storage.md](../docs/storage.md#measured-speed) has the cluster's figures.
+[measurements.md](measurements.md#measured-speed) has the cluster's figures.
 
 ## What failed
 

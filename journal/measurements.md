@@ -383,3 +383,355 @@ Six nodes of `tessaline demo --memory 128m`, on one busy 32-core AMD EPYC machin
 ## Details of the 1,000 processes of 0.5.0
 
 Gossip and heartbeats had a payload of 32 B/s per quiet node, and an idle node had at most 44 threads.
+
+## The published figures of 0.5.0 to early 0.7.0
+
+Unless a section names a release, it is of 0.5.0, with the `fleet` workload on one 32-vCPU AMD EPYC virtual machine and one shared disk.
+
+### 0.7.0 against 0.6.0
+
+This section predates the changes of the collector, the allocation, the sockets and the batching that the previous one measures.
+
+Three nodes of 2 cores ran on a 32-vCPU virtual machine. No request failed, and the checker found no violation. Figures are server CPU time per request, in µs.
+
+**At a fixed rate, side by side.** Both releases ran at once, for six runs of 20 s, and swapped CPUs after each. Steal time was under 2%, apart from 4-11% in four of the 36 pairs. At these rates, wake-ups are most of the CPU time.
+
+| Workload | Requests/s | 0.6.0 | 0.7.0 | Mean | Worst pair |
+|---|---|---|---|---|---|
+| `fleet` with `SET` | 100,000 | 38.1-39.7 | 39.0-40.2 | +0.8% | +2.4% |
+| With `SETNEWER` | 100,000 | 35.4-39.2 | 36.1-38.6 | 0.0% | +6.7% |
+| `SET`, beyond memory | 20,000 | 155-163 | 157-167 | +0.8% | +2.5% |
+| `SETNEWER`, beyond memory | 20,000 | 143-154 | 146-154 | +0.3% | +4.9% |
+| Only `SET` | 50,000 | 72.9-77.1 | 70.5-75.1 | -2.2% | -0.1% |
+| Only `DEL` | 20,000 | 155-170 | 168-179 | +7.9% | +15% |
+
+**In turns,** three runs each, at up to 1.3% steal time. The three closed loops of a release ran at once, for 8 s.
+
+| Workload | 0.6.0 | 0.7.0 | Median | Thousand requests/s, 0.6.0 | 0.7.0 |
+|---|---|---|---|---|---|
+| Only `SET`, at a fixed rate | 63.2, 63.6, 64.5 | 71.5, 72.0, 68.1 | **+12%** | 50 | 50 |
+| `fleet` with `SET`, closed loop | 12.4, 10.8, 12.1 | 11.9, 13.2, 12.1 | +0.5% | 315, 369, 365 | 436, 382, 426 |
+| With `SETNEWER`, closed loop | 12.8, 13.4, 13.0 | 11.9, 13.5, 12.5 | -4% | 375, 372, 402 | 425, 351, 385 |
+| Only `DEL`, closed loop | 14.6, 14.7, 14.6 | 56.6, 64.0, 60.4 | 4.1 times | 320, 343, 316 | 92, 79, 86 |
+
+- **Only `SET`s** cost 72-74 µs against 80-83 with 0.6.0, in three [later runs](promise-storage.md#cost) on nodes of one core. The tables above predate the direct sockets, and disagree for an unknown reason.
+- **`DEL` has a quarter of its former peak rate, and twice the latency:** a median of 3.9-4.7 ms against 2.0-2.3. By the log's layout, it writes 256 bytes per replica instead of 128.
+
+```sh
+bin/tessaline bench fleet --cores-per-node 2 --threads 2 --memory 2g --keys 500000 --rate 100000 --warm-up 25 --duration 20 --no-read-back
+```
+
+The other rows add `--setnewer-ttl 3600`, `--write-fraction 1` or also `--delete-fraction 1`; `DEL` at a fixed rate has `--keys 1000000`. Beyond memory is `--memory 512m --keys 1500000 --warm-up 15`, and a closed loop is `--concurrency 4096 --warm-up 10 --duration 8` without `--rate`.
+
+### 0.6.0 against 0.5.0
+
+The releases took turns on a 32-vCPU virtual machine that ran nothing else, at up to 0.3% steal time, except for 2.7% in the first `SET` run of 0.5.0. Each cell has three closed-loop runs of 20 s, in their order. No request failed, and the checker found no violation.
+
+| Writes | Release | Thousand requests/s | Server CPU per request, µs |
+|---|---|---|---|
+| `SET` | 0.5.0 | 314, 460, 374 | 21.2, 16.3, 16.2 |
+| `SET` | 0.6.0 | 338, 436, 537 | 18.4, 16.7, 16.3 |
+| `SETNEWER` with an expiry | 0.5.0 | 407, 425, 349 | 19.2, 17.2, 18.1 |
+| `SETNEWER` with an expiry | 0.6.0 | 324, 390, 486 | 19.9, 19.6, 18.0 |
+
+The median CPU time is 3% higher with `SET` and 8% higher with `SETNEWER`. The median rate is 16% higher and 4% lower. Equal runs differ by up to 59%, so three runs do not establish a change.
+
+```sh
+bin/tessaline bench fleet --keys 2000000 --threads 6 --mget-fraction 0.2 --setnewer-ttl 3600 --warm-up 15 --duration 20 --no-read-back --keep-cpus-awake
+```
+
+For `SET`, omit `--setnewer-ttl`.
+
+### Throughput
+
+Three nodes of 4 cores and `--memory 8g` held 2 M keys, which fit in memory. A fifth of the read keys were in `MGET`s. Each cell is the p99 in ms
+of 60 s of open-loop load, in three runs that took turns. Steal time was at most 1%, no request failed, and the checker found no violation.
+
+| Requests/s | `SET` | `SETNEWER` with an expiry | Release 0.4.0 |
+|---|---|---|---|
+| 420,000 | | | 22, 20, 22 |
+| 500,000 | | | 22, 28, 20 |
+| 700,000 | 12, 5.7, 5.0 | 8.4, 9.2, 13 | |
+| **850,000** | **16, 5.4, 5.2** | 7.7, 12, 11 | |
+| 1,000,000 | 52, 13, 13 | | |
+
+```sh
+bin/tessaline bench fleet --keys 2000000 --threads 6 --mget-fraction 0.2 --rate 700000,850000,1000000 --keep-cpus-awake
+```
+
+**The highest rate within 10 ms depends on the host, and on what ran before.** Another such machine searched for it right after a minute of closed-loop load
+(`--search --trial 3 --concurrency 8192` in place of `--rate`). There, p99 was 11-74 ms for the first 6 s at half of the peak, so the search tried no higher rate.
+
+| That machine, three runs each | Rate at a p99 of 10 ms | Closed-loop peak | Server CPU per request at the peak |
+|---|---|---|---|
+| 0.5.0 | 471,000-482,000; **the worst run had found none after 7 minutes** | 1,028,000-1,116,000 | 6.5-7.1 µs |
+| 0.4.0 | 375,000-436,000 | 633,000-775,000 | 10.9-13.9 µs |
+
+**While ranges move,** 560,000 requests/s had a p99 of 8.3-10.0 ms, against 5.5-6.2 ms before. In those three runs, three more nodes joined and took half of the keys in 25-43 s.
+
+#### Other systems
+
+Each system had three nodes of 4 cores, 1 M keys and no `MGET`s. The **rate** is the highest at which read and write p99 both stay within 10 ms for 60 s.
+Tessaline took turns with Valkey Cluster 9.1, which promises less. Steal time was under 1%, and no finished run had a violation.
+
+| Storage | System | Runs | Rate | Closed-loop peak | 512 connections, one request each |
+|---|---|---|---|---|---|
+| The shared disk | Tessaline | 2, one with 2 M keys | 779,000-955,000 | 1,280,000-1,306,000 | 314,000-384,000 |
+| | Valkey | The same | None; 506,000-653,000 for 3 s | 522,000-722,000 | 124,000 (one run) |
+| | Cassandra 5.0.9, durable | 7, separately, with 5 M keys | 13,500-19,100 | 34,200-45,500 | 19,100-29,900 |
+| tmpfs, so **not durable** | Tessaline | 2 | 1,079,000-1,486,000 | 1,776,000-1,902,000 | 418,000-424,000 |
+| | Valkey | 2 | 515,000-561,000 | 1,813,000-1,878,000 | 373,000-416,000 |
+
+Valkey stalls while it rewrites its logs, which on the shared disk spoiled every minute. Its best rate on a disk, in a separate run, was 540,000, and Tessaline's is 1.4 to 1.8 times that.
+Where syncs cost nothing, the two have the same peak. Tessaline's rate in this table is over 20 times that of this project's [baseline](baseline.md), commit `820b05a`, which had
+10,000-37,000 in separate runs with 5 M keys.
+
+```sh
+bin/tessaline bench compare --systems tessaline,valkey --keys 1000000 --threads 6 --warm-up 15 --peak-duration 5 --step 3 \
+  --concurrency 2048,8192 --keep-cpus-awake
+bin/tessaline bench compare --warm-up 45 --peak-duration 10 --step 5 --keep-cpus-awake --cassandra-java PATH_OF_JDK_17/bin/java
+```
+
+Both need more than 12 CPUs, and Cassandra needs `libjemalloc2`. The journal has the tuning and the single runs of [Valkey](valkey-comparison.md) and [Cassandra](cassandra-comparison.md).
+
+#### Distance to the roofline
+
+These bounds are derived, not measured. With the coordinator on a replica, a mean request makes 3 index lookups, and appends 600 bytes to logs.
+
+| Bound | Assumptions | Requests/s | Share reached by a peak of 1,100,000 |
+|---|---|---|---|
+| Disk | 1,300 MiB/s of direct writes for all three nodes | 2,300,000 | 48% |
+| CPU, unavoidable work | 12 cache misses, two socket copies and 100 messages per system call: 3 µs on 12 cores | 4,000,000 | 28% |
+
+A request touches 24-31 cache lines, and the profile is flat. [journal/batched-rounds.md](batched-rounds.md) has what each change gained, and
+[measurements.md](measurements.md#throughput-of-050) the single runs.
+
+### Other workloads
+
+Three nodes of 2 cores and `--memory 3g` shared an 8-vCPU virtual machine with the generator. Releases 0.5.0 and 0.4.0 took turns, for three closed-loop runs of 10 s
+each. The machine's speed drifts by up to a third, so compare within a row. No request failed, and the checker found no violation.
+Add the options to `bin/tessaline bench --host HOST:PORT,... --threads 2 --keys 500000 --concurrency 4096`, in place of any that they repeat.
+
+| Workload | Options | Requests/s | 0.4.0 |
+|---|---|---|---|
+| `fleet` | | 439,000-641,000 | 316,000-436,000 |
+| Each write is a `SETNEWER` with an expiry | `--setnewer-ttl 3600` | 516,000-637,000 | 332,000-429,000 |
+| 90% writes | `--write-fraction 0.9` | 389,000-445,000 | 183,000-255,000 |
+| Each read is an `MGET` of 100 keys, which count singly | `--keys-per-read 100 --concurrency 96` | 1,078,000-1,177,000 | 784,000-896,000 |
+| TLS for clients and peers; four runs | `--tls-ca-file ca.pem` | 476,000-532,000 | 322,000-351,000 |
+| The same on a slower machine | | 254,000-289,000 | 221,000-264,000 |
+| Values of 1 MiB | `--keys 300 --value-size 1048576 --value-size-sigma 0 --concurrency 32` | **1,740-1,800** | 1,850-1,940 |
+| The same, only reads | and `--write-fraction 0` | 5,070-5,430 | 4,300-4,700 |
+
+With six nodes of one core and `--memory 2g`, each node holds half of the keys:
+
+| Workload | Options | Requests/s | 0.4.0 |
+|---|---|---|---|
+| `fleet` | | 447,000-547,000 | 292,000-316,000 |
+| No slot map, as behind a balancer | `--routing plain` | 394,000-419,000 | 237,000-313,000 |
+| `MGET`s of 100 keys across groups | `--keys-per-read 100 --concurrency 96` | 578,000-894,000 | 429,000-519,000 |
+
+- **Writes of 1 MiB are about 6% slower than in 0.4.0.** At these rates, the three nodes also write about as much as their shared disk can.
+- On three nodes of 4 cores, with a fifth of the read keys in `MGET`s, the peak with `SETNEWER` and an expiry is 94-98% of that with `SET`.
+- **512 connections with one request each** get 247,000-260,000 requests/s from three nodes of 3 cores, and 160,000-169,000 from 0.4.0
+  (`bench fleet --cores-per-node 3 --memory 2g --keys 200000 --threads 6 --connections 29 --pipeline 1 --concurrency 512`).
+- **One request at a time** (`valkey-benchmark -c 1`, 18 runs) gives 6,070-7,530 `GET`s or 1,580-1,830 `SET`s per second. The medians are within 3% of 0.4.0's.
+- **With a new connection per request** (`valkey-benchmark -k 0 -c 1000 -t get`), one node serves 7,650-7,830 per second, as 0.4.0 does.
+- **24 nodes of one core** spend 25-43 µs of CPU per request, and three spend 10-17, so the ratio is 1.7-2.9. Most of that comes from filling one 32-vCPU machine and its disk:
+  eight separate clusters of three nodes on it spend 20-30 µs, and 24 nodes 1.2-1.4 times that. The command is
+  `bench fleet --nodes 24 --cores-per-node 1 --memory 2g --keys 1000000 --threads 7 --concurrency 8184 --warm-up 25 --duration 8 --no-read-back`.
+
+[The journal](other-workloads.md) has the single runs of this section and of Overload.
+
+### Latency in many moves at once
+
+Five nodes join seven while two leave, which ends in unequal racks. Clients follow the slot map, and read a fifth of their keys by `MGET`. The checker found no violation.
+
+**With 5-7.5 GB of values per node, p99 rises about threefold.** Each node had a virtual machine of 4 vCPUs, on the network described below, at
+140,000 requests/s. That is well below their capacity. Three such clusters each ran both releases.
+
+| Release | Steady p99, ms | Worst 10 s over steady | p99.9, ms | Duration | Failed requests |
+|---|---|---|---|---|---|
+| 0.5.0 | 18-25 | 2.6, 3.1; in the third run 2.6, apart from two stalls of 1.5 s and 3 s | 70, 75, 1,100 | 155-272 s | 0, 0, 15,668 in the longer stall |
+| 0.4.0 | 23-45 | 8.7, 12, 15 | 204-662 | 80-89 s | 0 |
+| 0.5.0, every node loses a third of its CPU; 0.4 GB per node, two runs | 23, 30 | 2.6, 3.2 | 73, 98 | 45, 77 s | 0 |
+| 0.4.0, the same | 28, 255 | 111, 10 | 2,700, 3,100 | 24, 48 s | 0 |
+
+On one machine, nodes of 2 cores ran at 167,000 requests/s, which is 70% of their highest rate at a p99 of 10 ms. They already use 1.5-1.8 cores each, since they have many peers.
+0.4.0 took turns at 100,000. Each run moved 1.9-3.3 GB. No request failed, and steal time was under 1%.
+
+| Release and links, three runs each | Steady p99, ms | Worst 10 s over steady | p99.9, ms | Duration |
+|---|---|---|---|---|
+| 0.5.0, 1 Gbit/s | 4.6-7.3 | 2.3, 2.4, 3.2 | 15-24 | 56-66 s |
+| 0.5.0, unlimited | 4.3-4.9 | 2.7, 2.8, 2.8 | 15-29 | 32-58 s |
+| 0.4.0, 1 Gbit/s | 6.3-8.9 | 24, 31, 123 | 236-1,143 | 10-23 s |
+| 0.4.0, unlimited | 6.8-7.4 | 15, 32, 109 | 192-867 | 14-18 s |
+
+```sh
+bin/tessaline bench scenario churn --nodes 7 --cores-per-node 2 --memory 4g --keys 1000000 --cold-keys 60000 --threads 6 --rate 167000 \
+  --routing slots --mget-fraction 0.2 --split-mgets --timeout 3 --warm-up 12 --hold 10 --no-audit --keep-cpus-awake --link-mbit 1000
+```
+
+### Overload
+
+Three nodes of 2 cores on an 8-vCPU virtual machine were offered three times their peak for 10 s, three times each with
+cluster and with plain clients. **No request that was sent failed**, no node exceeded its `--memory`, and the checker found no violation.
+
+| Limit | Served, requests/s | Of the peak | Worst p99 from 3 s afterwards, over the steady p99 | 0.4.0 served |
+|---|---|---|---|---|
+| CPU | 659,000-834,000 | 76-115% | 0.6-1.4 | 370,000-408,000 |
+| `--link-mbit 200` | 74,000-77,000 | 91-94% | 0.7-1.7 | 66,000-68,000 |
+| `--link-packets 5000` | 459,000-497,000 | 97-107% | 1.1 | 243,000-281,000 |
+| `--disk-mb 15` | 64,000-66,000 | 94-99% | 0.3-1.0 | 50,000-62,000 |
+
+The CPU row varies with the machine's speed, and the peak is the best of eight samples. On a slower machine, three more runs served 71%, 98% and 103%.
+
+```sh
+bin/tessaline bench scenario overload overload overload --nodes 3 --cores-per-node 2 --memory 3g --keys 500000 --threads 2 --connections 2 \
+  --routing slots --mget-fraction 0.2 --split-mgets --timeout 3 --warm-up 10 --hold 10 --no-audit --rate 20000 --disk-mb 15
+```
+
+**Clients must bound their outstanding requests**, because a node slows them instead of refusing. These clients had at most 49,152 in their sockets, which took under 1 s to drain.
+The table was measured with an earlier generator, which dropped its unsent requests when the overload ended. The command above sends them, so its recovery takes longer than the table shows. With 200,000 in the sockets, the limited disks needed 2.7-2.9 s, and a client timeout of 3 s then fails many requests.
+
+#### One heavy client
+
+A light client sends a `SET` or a `GET` every 10 ms to nodes of 2 cores and `--memory 512m`, or `2g` in the last row. Each row has three runs, and no request of 0.5.0 failed.
+
+| Heavy clients | The light client's longest wait | 0.4.0 | The heavy clients get | 0.4.0 |
+|---|---|---|---|---|
+| One pipelines `GET`s and reads 2 MB/s; the light values have 40 KB | 5-25 ms | 5.1-5.2 s | 2 MB/s | 2 MB/s |
+| 32 send `MGET`s of 200 values of 20 KB | 112-130 ms | 86-109 ms | 201-236/s | 5-7/s; most are refused |
+| 128 do so | 114-126 ms | 88-101 ms | 215-256/s | 1-3/s |
+| 100 per node pipeline `GET`s of one value of 200 KB, on a busy host | 230-355 ms | 720-1,015 ms | 11,100-12,000/s | 8,800-10,800/s |
+| 5,000 open TLS connections to a restarted node, with RSA-3072 and P-384 | 0.6-1.2 s; p99 13 ms | 30-48 s | 3,840-3,970 connections in a minute | 0-260 |
+
+### Measured speed
+
+These are single runs unless noted, on AMD EPYC virtual machines. Clusters have three nodes of 4 pinned cores, which share one
+disk that does 76,000-94,000 random reads/s. p99 is the higher of read and write p99. The checker found no violation.
+
+#### Hot keys beyond memory
+
+With 5 M keys and `--memory 2g`, **300,000 requests/s ran for 10 minutes at a p99 of 5.2 ms**, with no failure. p99.9 was 23 ms, and the p99 of the worst 10 s was 40 ms.
+Each node was limited to 2,348 MiB including the page cache. After a load or a start, the rate is lower until every key has been written once, because 12-15% of the reads then use the disk.
+
+```sh
+bin/tessaline bench cold-data --cold-ratio 0 --memory-limit 2348 --keys 5000000 --threads 6 --warm-up 25 --trial 8 \
+  --rate 300000 --duration 600 --keep-cpus-awake
+```
+
+The command must be allowed to create memory cgroups: below its own with cgroup v1, or below `--cgroup DIRECTORY` with v2, which is untested.
+
+On nodes of 2 cores with no limit on the page cache, the peak on those keys was 292,000-296,000 requests/s, against 109,000-124,000 with 0.4.0. Those are three alternating runs with `--concurrency 8192 --mget-fraction 0.2`.
+
+#### Uncached keys
+
+Three nodes of 2 cores and `--memory 192m` held 1.4 M keys **on tmpfs**, a third of them in the log. A cluster of 0.6.0 ran beside them. Each cell has three runs.
+
+| Load | Thousand requests/s | 0.6.0 | CPU per request, µs | 0.6.0 |
+|---|---|---|---|---|
+| Uniform `GET`s, closed loop | 47, 65, 58 | 42, 54, 48 | 110, 79, 87 | 121, 98, 109 |
+| `SET`s, closed loop | **59, 66, 58** | 15, 17, 15 | 100, 88, 99 | 304, 265, 292 |
+| `fleet` at a fixed rate | 15 | 15 | 276, 243, 245 | 300, 318, 319 |
+
+After a preload, the first row is this command. The others have `--write-fraction 1`, or `--rate 15000` in place of the last two options.
+
+```sh
+bin/tessaline bench --host HOST:PORT,... --threads 1 --keys 1400000 --no-preload --no-read-back --zipf 0 --write-fraction 0
+```
+
+#### Hot keys among cold data
+
+Each node had `--memory 1g`, of which storage then got 640 MiB, and was limited to 1,400 MiB, page cache included. It serves 200,000 hot keys, first alone and then among
+6.8 GiB of imported values of 2 KiB to 1 MiB, which are read and overwritten at 20 MiB/s.
+
+| Load on the hot keys | Alone | Among cold data, from 15 s after the import |
+|---|---|---|
+| p99 at 400,000 requests/s, for 8 s | 3.8 ms | 6.9 ms |
+| p99 at 600,000 requests/s, for 8 s | 5.6 ms | 10.1 ms |
+| Peak requests/s | 1,017,000 | 691,000, and 295,000 in the first 15 s |
+
+```sh
+bin/tessaline bench cold-data --memory 1g --memory-limit 1400 --keys 200000 --threads 3 --node-argument=--max-warm-up-ms=0 \
+  --warm-up 18 --trial 15 --rate 400000,600000 --duration 8 --keep-cpus-awake
+```
+
+#### Short expiries
+
+New keys with `EX 5` are written at a sustained **10,000-25,000 per second**, and purged a tenth to a third faster. No write failed, and a pipeline took up to 1.1 s.
+In these three runs of 8 minutes, three nodes with `--memory 2g` shared 8 vCPUs, and six connections each pipelined 500 `SET`s of 100 bytes. Two runs also held 4 M permanent tombstones and 4 M unexpired keys.
+
+#### The engine alone
+
+`StorageBenchmark` loads records with the memory of `--memory 2g`, and overwrites them twice at full speed in a scattered order. Space includes the log, and the other figures are of the second pass.
+
+| Data | Disk space per byte of data: at the end, at most | Bytes written per byte | Rate |
+|---|---|---|---|
+| 50 GB of JSON in values of 32 KiB, on tmpfs | 0.33, 0.64 | 1.4 | 118 MB/s |
+| 25 GB of such values, on a disk | 0.54, 0.85 | 1.4 | 166 MB/s |
+| 15.7 GB of JSON in values of 560 bytes, on tmpfs | 1.6, 1.7 | 3.3 | 40,000 writes/s |
+| 50 GB of such values, modelled at 1/32 scale | 0.8, 1.0 | 4.7 | 29,000 writes/s |
+| That model with random bytes | 1.9, 1.9 | 17 | 39,000 writes/s |
+
+After a kill, opening the directory takes from 1.2 s with a log of 0.9 GB to 9.0 s with the largest log, both with an empty page cache.
+
+```sh
+./mvnw -q -pl tessaline-server -am package -DskipTests
+cd tessaline-server/target
+java --enable-native-access=ALL-UNNAMED -XX:+UseZGC -Xmx512m -DvalueBytes=32768 -cp 'classes:test-classes:lib/*' \
+  dev.tessaline.server.storage.StorageBenchmark /tmp/engine 1280 stream:1526000 overwrite:1526000 overwrite:1526000
+```
+
+### 1,000 real processes
+
+The hosts are 51 virtual machines with 4 cores each, in three racks. Each runs about 20 nodes with `--memory 128m`, and saturates while they all start.
+Their network is a tunnel on the same cores, with a round trip of at least 1 ms and an MTU of 60,000. The figures are from one run of these steps, with a power loss of all
+hosts before each `restart`:
+
+    start:35 idle:20 idle:1 join_5_leave_2:25 pauses:60 halves_partition:30 idle:2 crash:10 restart:55 idle:25 restart:52
+
+| Measure | Result |
+|---|---|
+| Peer traffic of an idle node | 1.1 KB/s; 8.7 KB/s at worst |
+| CPU of an idle node | 1.3-1.4% of a core; 3.1% at worst |
+| Resident memory of an idle node | 137-144 MB; 159 MB at worst |
+| First start, until all nodes are ready | 26 s |
+| Restart after a power loss, until all nodes are ready | 32-33 s |
+| Five joins and two leaves, until all are complete | 13 s |
+| A state change, until every node knows it | 1.6 s at worst |
+| The end of a 30 s partition with changes on both sides, until all token maps are equal | 1.6 s |
+| A crash, until every node regards it as DOWN | 5.1 s |
+| False DOWN verdicts, during the restarts and 60 s of 2 s pauses | 0 |
+
+From the joins on, a checked load of 500 requests/s ran on 30,000 keys. Its 162,418 requests had no violation, and the writes just before each power loss survived it. 7,633
+failed, which is about what the partition explains.
+
+Those figures are of release 0.5.0. Commit 1f7843c2, before the last fixes of 0.6.0, ran once as 150 processes with `--memory 64m` on one machine of 32 vCPUs, with a driver that is not in this repository. Its checked load had no violation.
+
+| Fault | Result |
+|---|---|
+| 20 pauses of 2 s, each of 15 nodes | No DOWN verdict and no move |
+| 15, 20 or 30 nodes receive nothing for 14 s | No false verdict among the others |
+| A two-way and a one-way partition of 40 s, with a join on each side | One token map within 1 s of the heal |
+| All but 12 nodes die | After 14 s, the survivors regard them as DOWN and are not ready |
+
+#### Limits
+
+- **`export` visits the ranges in turn**, and read about 430 keys/s here. Use a backup at this size.
+- **Verdicts are local after most nodes have failed.** A node that hears nobody regards all others as DOWN. One that reaches under half of the members probes them all, 128 per second, and regards the silent ones as DOWN. That takes about 15 s with 100 members, and 45 s with 1,000.
+- Packet loss, rack restarts and 50 concurrent joins [have not been run](measurements.md#1000-processes-of-010) at this size on real processes of this release.
+
+### Simulated
+
+These scenarios run the product's classes on virtual time with unlimited CPU, as 1,000 nodes of 256 tokens. `simulate scale --help` lists the others.
+
+    TESSALINE_JAVA_OPTS=-Xmx8g bin/tessaline simulate scale --nodes 1000 QUIET STATE_CHANGE CRASH JOIN_5_LEAVE_2 PAUSES
+
+| Measure | Three seeds |
+|---|---|
+| Gossip and heartbeats of an idle node, with 80 bytes of headers per datagram | 592 B/s |
+| A state change, until every node knows it | 0.9 s |
+| A crash, until every node regards it as DOWN | 4.9-5.5 s |
+| Five joins and two leaves, until all nodes agree on the moving ranges | 0.7-0.9 s |
+| DOWN verdicts in five minutes of 2 s pauses | 0 |

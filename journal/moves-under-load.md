@@ -45,7 +45,7 @@ These runs had seven nodes of one core, 200,000 keys and 40,000 requests/s. The 
 
 ## Result
 
-**The goal of 1.5 is missed: p99 rises 2.3 to 3.6 times,** against 9 to 123 times in 0.4.0, and moves take two to six times as long. [performance.md](../docs/performance.md#joins-and-leaves) has the
+**The goal of 1.5 is missed: p99 rises 2.3 to 3.6 times,** against 9 to 123 times in 0.4.0, and moves take two to six times as long. [measurements.md](measurements.md#latency-in-many-moves-at-once) has the
 runs. Only on 57 machines, where the joiners are a small part and the usual p99 is 117 ms, did the moves not show.
 
 - On 2 cores, the worst windows are the first 30 s, while the move code is compiled. About twice the usual p99 remains afterwards. We suspect smaller batches, as every node gains peers.

@@ -43,7 +43,7 @@ Only the chosen design was measured at scale. The others were rejected by reason
 
 ## Measurements
 
-The command is in [performance.md](../docs/performance.md): six nodes, 150,000 requests/s, SIGKILL of one, and its return after 20 s. The two versions alternated on 32 AMD EPYC vCPUs.
+The command is in [faults-through-proxies.md](faults-through-proxies.md#the-first-two-runs-in-full): six nodes, 150,000 requests/s, SIGKILL of one, and its return after 20 s. The two versions alternated on 32 AMD EPYC vCPUs.
 The CPUs waited 0.7-1.4 s in all for the host's, except in the first pair, with 16.9 and 5.0 s.
 
 | Version | Failed for lack of the killed node | Failed with `MOVED` | Of those, after the return had settled |

@@ -85,7 +85,7 @@ The threads' CPU time does not support the suspicion against cleanup compactions
 | Compactions | under 1 | up to 2 | under 1 | under 2 |
 
 In a profile of two nodes without a warm-up, a fifth of the control loop's samples were in `SlotAssigner`, and a sixth in `RangeCommitter`. No lower rate reduces those. The objective also permits a p99 of 10 ms, which is twice a usual one of 5 ms.
-So the next measurement should use the command in [performance.md](../docs/performance.md#joins-and-leaves), and also `--latency-objective-ms 0`.
+So the next measurement should use the command in [measurements.md](measurements.md#latency-in-many-moves-at-once), and also `--latency-objective-ms 0`.
 
 ## Still open
 
@@ -93,3 +93,21 @@ So the next measurement should use the command in [performance.md](../docs/perfo
 - A node that is saturated leaves requests in its sockets, where no round measures them.
 - Losing a third of the capacity during a move is tested only in the model.
 - A source reads each value that is only in the log's file by itself. With values of 1 KB that was half of its streaming CPU time.
+
+## The rules of 0.7.0
+
+Moves, catch-up, repair and backups share one rate per node and direction, which yields to clients. Where they compete, transfers get seven eighths of it.
+
+| Situation | Rate |
+|---|---|
+| No client request for 2 s | `--stream-rate` |
+| Requests meet `--latency-objective-ms`, or take their usual time | Starts at 8 MB/s, and nearly doubles every second |
+| They exceed both, whether because of a link, the CPU or the disk | Falls until they recover, but not below 2 MB/s |
+| A range that the node transfers has two copies | At least the node's size on disk per `--rebuild-deadline-ms`, unless that takes requests beyond 50 ms |
+
+A node times the rounds that it coordinates, the stores and disk reads that it serves as a replica, and the waits for its data loops. If proxies coordinate, it
+also pings two peers every 20 ms to see the queue of its link. Each of these may take 30-45% of the objective. It is a target, which the node cannot check at the client.
+
+To learn the usual time, nodes with clients drop to 2 MB/s for 0.6 s in every ten, unless they stream fast within the objective. A lasting delay with another cause
+therefore slows moves for about 20 s. Where client latency matters more than the duration of a move, set the objective to 0.
+performance.md has the latency and the speed of moves.

@@ -8,7 +8,7 @@ A **call** is one key of one command. A complete `SCAN` or `export` counts as a 
 
 ## The audit of 0.7.0
 
-The auditor had written none of the conditional writes. [fault-testing.md](../docs/fault-testing.md#results) has the runs.
+The auditor had written none of the conditional writes. [A later section](#runs-on-development-builds-of-070-and-on-050) has the runs.
 
 **Two searches.** The audit's search knew the times of reports and expiries, but no conditions. The simulator's `KeyHistory` knows the conditions, but lets a value expire at any time.
 Adding increments, appends and uncertain creations to the first would have repeated the second. So `KeyHistory` gets the replies, and the old search gets each value reduced to the `SET` or report from which it stems.
@@ -233,7 +233,7 @@ Not checked:
 
 ### The check after the fix of finding 38
 
-A further model made each run once on cbd6ac9f, four clusters at a time on 18 vCPUs; [fault-testing.md](../docs/fault-testing.md#results) now has these results. All passed.
+A further model made each run once on cbd6ac9f, four clusters at a time on 18 vCPUs; [a later section](#runs-on-development-builds-of-070-and-on-050) now has these results. All passed.
 6da151ce, which changes the readiness of a replacement, landed meanwhile, so `crashes`, `moves`, `replacements` and `conflicts` also ran on it (2,944,331 calls).
 None of them asserts that a replacement is unready; only `ReplacementTest` does.
 
@@ -556,3 +556,90 @@ That auditor's mistakes:
   every write.
 - The first workload wrote too little to wrap the logs.
 - One `full-disks` run is not counted, because the auditor deleted its data directories while it ran.
+
+## Runs on development builds of 0.7.0, and on 0.5.0
+
+These runs of 0.7.0 had three to seven vCPUs each, of a loaded machine. **None lost an acknowledged write or gave a wrong answer,** but six of the fifteen failed for the reasons below.
+Those marked * ran on commit 6d44a121 and a disk. The others ran on 4585491c or c7590006, on tmpfs and at the lowest CPU priority.
+
+| `bench audit --scenario` | Calls | Result |
+|---|---|---|
+| `crashes`\*, `restarts`\*, `purges`\*, `table-loads`\*, `damage`, `partitions`, `clock-jumps` | 7,973,262 | Passed |
+| `rollbacks` | 805,292 | Failed: a `SET` got `UNCERTAIN` without a fault. |
+| `backups`, twice | 3,747,567 | Failed: in each run a `DEL` got `UNCERTAIN` without a fault. The first also had the [audit's defect](promise-audit.md#the-audit-of-070). |
+| `moves`\* | 883,591 | Failed: 14 calls got `NOQUORUM` during the joins, while eleven nodes saturated six vCPUs. |
+| `moves` | 1,143,566 | Failed: a `GET` got `NOQUORUM` without a fault. |
+
+Of 953,191 calls without a fault, 57 failed. All but six were lost to a report; both kinds are [known issues](../docs/known-issues.md#contended-keys) of contended keys.
+
+`bench audit --scenario deaths --bulk-keys 30000` ran twice, with nine nodes on three vCPUs. Healing replaced all 20 machines each time without a command, 19 of them by a clone,
+and restored three copies 30-58 s after each death. All 8,208,056 calls had a legal order. Both runs still **failed**: five conditional writes on commit 845fa00d, and two on 0af8c81c, got `UNCERTAIN`
+on contended keys, long after a death and while the CPUs were saturated. With the present forwarding lease, on commit 886764f7 and a busier machine, it has not passed either. A run shortened to
+eight deaths had one `NOQUORUM` after 1.2 s in 1,764,748 calls, all in a legal order. Another had 11 failed calls in seven deaths, and was stopped.
+
+| Run | Requests | Result |
+|---|---|---|
+| `bench faults` | 411,190 | Passed. 25% failed, because its clients keep calling dead nodes, and overlapping faults often leave no majority. |
+| Five joins and two leaves under the fleet workload | 1,163,852 | Passed, with no failed request |
+| The same\*, followed by `kill-node pause-node isolate-node empty-disk` | 2,014,870 | Failed before the read-back. One request got `NOTREADY` at a joiner. `empty-disk` then kept a rack down until its restart proofs had lapsed, which needs `confirm-disk`. |
+
+```sh
+bin/tessaline bench faults --seed 105 --duration 120 --rate 1500 --memory 256m --node-java-options=-XX:TieredStopAtLevel=1
+bin/tessaline bench scenario churn --nodes 7 --memory 1g --keys 200000 --cold-keys 20000 --rate 5000 --routing slots --mget-fraction 0.2 --delete-fraction 0.05
+```
+
+On commit 3d3697b0, whose audit accepts those known issues, eleven scenarios passed with 15,662,757 calls: `moves`, `reboots`, `rollbacks`, `backups`, `replacements`, `clone`, `conflicts`,
+`full-disks`, `wrong-clocks`, `log-growth` and `overload`. Each ran once to its end, on tmpfs and five to twelve vCPUs. The `churn` command passed too, with no failure in 1,066,350 requests.
+
+The scenario `proxies` passed with 1,469,234 calls on three vCPUs, after [a first run](faults-through-proxies.md#the-audit) in which 22 reads and blind writes had failed.
+
+#### Earlier releases
+
+The runs below are of release 0.5.0, and missed the bugs that [0.6.0 fixes](../CHANGELOG.md). They have not been repeated on this release.
+
+Each run was made once. Up to five clusters shared 16-18 AMD EPYC vCPUs of one virtual machine, and saturated them.
+**No run lost an acknowledged write or gave a wrong answer.**
+
+They lacked two of that release's fixes: to `/ready` of a replacement, and to the admission of small commands beside large ones.
+
+| Run | Size | Result |
+|---|---|---|
+| `crashes`, `restarts`, `moves` and `overload` with `--memory 2g --bulk-keys 300000` | 8,468,920 calls | Passed |
+| 62 emulated power losses, in four runs | 16,041,173 calls | Passed |
+| Jedis and Lettuce in cluster mode, beside the audit's clients, through overload, kills, restarts, pauses, joins and a leave | 3,296,628 calls, 390,539 of them theirs | Passed. 221 of their calls failed, all in phases with kills, restarts or pauses. |
+
+These runs were made before client buffers were reserved for stalled pipelines, and were not repeated. Up to seven clusters shared 32 vCPUs.
+
+| Run | Size | Result |
+|---|---|---|
+| Cluster clients through stops, kills, a pause, a partition, joins and a leave: Jedis, Lettuce, and one that resends or drops each redirected command | 764,050 calls | Passed |
+| `import` through kills of a rack, of all nodes and of the command, a pause, a partition and a join; `restore --match` through a kill | 601,273 calls | Passed |
+| `bench backup --keys 100000 --cold-keys 590000` on tmpfs, without faults | 10 GB per node, restored and read back | Passed |
+
+The power losses, cluster clients and imports used the audit's checker with drivers that are not in this repository.
+
+#### Power loss
+
+**The power losses were emulated on one machine; none was physical.** Each node had its own ext4 file system, on a loop device whose backing file
+emulated a drive with a volatile write cache. A loss killed the node, discarded its page cache and its restart proof, and dropped a random 10%, 50% or 100% of the sectors that
+were not yet flushed.
+
+The losses struck one node, a rack, two racks or all nodes: under load, during start-up, and while a joiner received records. Four struck an idle cluster.
+Every node restarted intact and without an operator, and the replicas ended equal.
+
+| `--memory` | Disk | Storage logs | Losses |
+|---|---|---|---|
+| 128m | 1.5 GiB | At their smallest size, because space was low | 40 |
+| 128m | 12 GiB | Grown to six times their memory | 8 |
+| 2g | 12 GiB | Growing to 22 GB in all | 14 |
+
+As a control, the drives ignored flushes for 2 s before a loss. The checker then rejected 1,914 of 14,057 keys.
+
+#### Limits
+
+- These checks had about a dozen nodes at most; scaling.md has larger clusters. The nodes under faults had at most 2 GiB, and no optimizing compiler.
+  Only the runs with `--memory 2g` used ZGC and the warm-up.
+- Real drives, real reboots, file systems other than ext4, and TLS under faults were not tested. Of the client libraries, only Jedis and Lettuce ran under this checker.
+
+[journal/promise-audit.md](promise-audit.md) has the evidence for each promise, and the methods in detail.
+The fault runner and the scenarios also caught each of four [defects](fault-testing.md#injected-defects) that were put into a copy of the server.

@@ -58,7 +58,7 @@ header reads of such keys use it instead.
 
 ## Cost
 
-The target was at most 5% more CPU for keys without conditional writes. [performance.md](../docs/performance.md#070-against-060) has the figures.
+The target was at most 5% more CPU for keys without conditional writes. [measurements.md](measurements.md#070-against-060) has the figures.
 
 | Attempt | Result |
 |---|---|

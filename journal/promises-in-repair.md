@@ -81,3 +81,20 @@ A node that sees the level rise first waits 60 s for stores and purge rounds of 
 
 On three real processes, two imports of 3,000 reports by 0.6.0 left 9,000 records per node. 95 s after a rolling upgrade, each node had erased 6,000 and held 3,000. That was one run, with all
 records in the log. The scan's cost on large tables was not measured.
+
+## The rules of 0.7.0
+
+### Open promises
+
+A promise is **open** while it is above the key's version: its proposal is running, or its coordinator has failed. A key with an open promise enters no round, and
+a replica does not erase a key that got one during the round. A closed promise is erased with its tombstone, because the purged round then refuses every store that the promise would have.
+
+The next request for the key closes an abandoned promise. If none comes, a replica that has found the same promise in its sweeps for 60 s reads the key. That read proposes
+no change, which leaves the value, or else a tombstone that is purged as usual. A node runs four such reads at a time and at most 400 per second, and counts them in
+`tessaline_purge_promise_reads_total`.
+
+### Hidden records of 0.6.0
+
+The jobs of 0.6.0 stored hidden records, under keys that start with `\0tessaline-reservation{`. Until the upgrade is complete, they are repaired and purged like other records.
+About a minute later, each node scans its keys once, at the pace of a comparison, and erases them. The scan resumes after a restart, and `tessaline_purged_hidden_records_total` counts its result. From then on, no
+transfer or repair stores one. A node that starts empty in an upgraded or new cluster has nothing to scan.

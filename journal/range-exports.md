@@ -58,7 +58,7 @@ tombstone is in the memtable, the erasure is still in the log, and no snapshot i
 
 ## Results
 
-[docs/performance.md](../docs/performance.md#speed) has the only run on a quiet machine, of the commit "Describe range exports". It waited 20-35 s between moves instead of for the comparisons. Its stream of the same data did not finish in
+[A later section](#the-first-run-in-full) has the only run on a quiet machine, of the commit "Describe range exports". It waited 20-35 s between moves instead of for the comparisons. Its stream of the same data did not finish in
 the time left, so the only baseline is 0.6.0 on other data: 134-205 MB/s idle, and 17-80 loaded. **No change was measured by itself,** and neither were small clusters nor replacements.
 
 | Target | Result |
@@ -99,3 +99,41 @@ It models an export as atomic, so only `RangeExportTest` covers the overlay.
 - A file that reached the last level without being rewritten has sequence numbers above 0, and is rewritten by an export.
 
 Commit 4b4cc6f8 streams such a range instead. It is reverted, because its gain was not shown and the tests of exports have not finished on it.
+
+## The rules of 0.7.0
+
+From feature level 5, a range with at least 4 MiB of tables arrives as **exports** of about 128 MiB of table files, up to eight at a time:
+
+1. The source links the files of its last level that lie within the range. It writes everything else to new files: the upper levels, the log and the files at both ends, with their deletions.
+2. The receiver copies the files, and verifies them as in a clone. It ingests the linked files and those above them in one atomic step, so a replaced or purged row is never visible.
+3. It fetches the records of the last minute, which the files omit, through its log.
+
+Large values are copied one by one, still compressed. The receiver streams records instead in these cases:
+
+- Its tables have a row or a tombstone in the range. They get rows if its log wraps while the range is pending, and keep the tombstone of an erased range at least until its compaction, 10 to 20 s later.
+  So a range that a restart repeats, or that returns to a former owner, is often streamed.
+- A file has failed three times, the transfer has failed three times in a row, or the source lacks the space for a compaction.
+- A restore is running, or the source does not vote.
+
+## The first run in full
+
+A node joins three, receives 14 of the 24 slots that hold the cold data as files, and leaves again. A slot has 0.7-0.9 GB, against 1.2 GB at 400 nodes. Nodes had 3 pinned cores
+and `--memory 1g`, and both clusters shared one disk of an AMD EPYC virtual machine. **The targets of 400 MB/s under load and 2 s of CPU per GB are missed.**
+
+| Values, data moved | Move, one run each | Idle MB/s | Idle CPU of source + receiver, s/GB | MB/s at 33,750 requests/s | p99 before and during, ms |
+|---|---|---|---|---|---|
+| 0.5-1 KB, 12.5 GB | Join | 200 | 14.5 + 4.2 | 160 | 5.6, 25 |
+| | Leave | 670 | 3.2 + 4.0 | 320 | 7.1, 8.8 |
+| 16 KiB, 10.1 GB | Join | 275 | 5.0 + 2.1 | 135 | 5.2, 7.4 |
+| | Leave | 310 | 4.4 + 6.6 | 160 | 7.3, 10.7 |
+
+No request failed, and no receiver exceeded 982 MiB. A joiner took at most 1.08 times the space of the files that it received. All 36 M generated small records were intact after the four moves; the checker's read-back did not run.
+The leaves returned ranges to their former owner, which had to stream an eighth of the small values and most of the large ones. The runs precede [two changes](range-exports.md#results) that should speed up joins, and
+did not wait for the witnesses' comparisons between moves.
+
+```sh
+options='--memory 1g --cores-per-node 3 --threads 3 --node-argument=--max-warm-up-ms=1 --cold-slots 24 --rate 33750,0'
+bin/tessaline bench streaming $options --cold-keys 1000000
+# Small values: the java command under Rebuilds, with this class and these arguments.
+#   dev.tessaline.bench.repair.LargeMoveBenchmark $options --table-keys 36000000 --cold-keys 2000000 --cold-value-size 1000
+```

@@ -135,3 +135,18 @@ advances and neither node touches storage. For each unknown fingerprint it asks 
 is older. A cursor that is older than the fingerprints is served from the log.
 
 A comparison pauses 30 ms per 4,096 keys while the node serves clients. An idle node with 500 peers sends about two small datagrams a second (simulated, `IdleRepairTrafficTest`).
+
+## The rules of 0.7.0
+
+For each peer, a node stores a **cursor**: the position in that peer's log up to which it has all the writes of their common ranges. It polls its peers in turn for
+a 64-bit fingerprint of each write after the cursor. Normally it has just applied the same writes, so the cursor advances and neither node reads its storage.
+For an unknown fingerprint, it fetches the record if its own is older or has a lower promise.
+
+A missed write is thus repaired at the next poll of a replica that has it. In an idle cluster that takes about a second with
+six nodes, and up to 500 s for a node with 500 peers. Polls become more frequent as the write rate grows.
+
+A node has no usable cursor if the peer is a new or rebuilt owner, if an outage lasted longer than the peer's log reaches back, or if either disk lost data. It then **compares** the range with the peer:
+both scan it and exchange a hash per 16 keys, and the node fetches the newer records of the blocks that differ. It also fetches every report that a release before 0.7.0 restored, whose version does not identify its value. A comparison waits for transfers, and slows down for clients.
+
+At 150,000 SETs/s on three nodes of a 32-vCPU AMD EPYC virtual machine, repair and gossip together take 3.6-3.8% of a core per node. That is from three runs of
+`bin/tessaline bench fleet --cores-per-node 2 --memory 3g --keys 300000 --write-fraction 1 --rate 150000 --threads 2 --warm-up 45` on tmpfs.

@@ -128,3 +128,14 @@ show that the wall clock jumped, and the proof counts. One rack suffices, unless
 | The same opening, at or beyond both positions | Proved, or unproved if the proof has lapsed or while it is disputed |
 | The same opening, before a position | Stale |
 | Another opening, another boot, or no usable file | Unproved |
+
+## The rules of 0.7.0
+
+The restart proof shows that a data directory is the one that the node's last process wrote, and not an older copy. It is a small file in `--proof-dir`, which is in memory, so it survives the process but not the machine.
+It holds the boot id, a random id for this opening of the directory, and the positions of the last syncs.
+
+A proof lapses 30 s after its process has ended or last reached the disk, because the volume may have run on another machine since. A hypervisor's pause can hide that time from the machine's boot clock.
+So if only the wall clock says that 30 s have passed, the node compares its boot clock with those of other racks. The proof counts only if they show that the wall clock jumped.
+A pause can stop the wall clock too, so every other start with a proof makes the same comparison, and the proof lapses if that shows a pause of over 1 s.
+
+ownership.md describes a start with and without a proof.

@@ -49,3 +49,31 @@ they finished 3,110 and 3,355 without the file, and 3,706 and 3,416 with it. The
 - A read that finds an unexpectedly large value still starts again or waits within its deadline. That is memory of running operations, which the file cannot take.
 - An inline command holds 64 KiB from its 4,096th byte on, and is not spilled. Only the stall limit frees that.
 - Uploads that announce a value and then stall are admitted in turn, and each holds its reservation for 0.2-0.4 s.
+
+## The rules of 0.7.0
+
+### Overload
+
+An overloaded node slows its clients instead of refusing them. While a command waits, the later ones of its connection wait too, and
+its timeout has not begun.
+
+A node admits only as much work as keeps the replicas' latency far below the request timeout, and gives busy connections equal shares of it.
+The client buffers are shared in the same way. Large commands wait for them in arrival order, and small ones pass those.
+
+A command gets `OVERLOADED` in four cases:
+
+- The queue in which it waits has not moved for 5 s.
+- It reads an unexpectedly large value, and the buffers have no room within half of the request timeout. That affects `IMPORTRECORD`, and a read or conditional write that a write of its key, or of a later read's key, follows in its pipeline. A write that is being retried gets `UNCERTAIN` instead.
+- It needs the temporary file, which is full or cannot be written.
+- Its pipeline has no room for more replies, and the client has read none for the stall limit. All later commands are refused too, so that the client can finish sending.
+  It must then begin to read within 2 s. The connection closes after the last reply.
+
+The code also answers a late write that is dropped because its client seems to have closed the connection.
+Without a quorum, any command that waits for room for its arguments gets `NOQUORUM`, even a long `ECHO`, so that the commands behind it meet their deadline.
+An administrative command that has run gets `UNCERTAIN` instead, if its reply finds no room.
+
+### Keys without a majority
+
+The first request to replicas that lack a majority waits for its deadline. Later ones still ask them, but fail as soon as only DOWN nodes have yet to answer, within a few milliseconds.
+So they do not delay the other replies of a pipeline. The error is `NOQUORUM`, or `UNCERTAIN` for a write that was sent, such as a `SETNEWER`. Each data loop learns this by itself, and forgets it
+at the next success or after a minute without such a request. A `SCAN`, and a request to a silent node that is still UP, always wait.

@@ -117,3 +117,58 @@ The space of a range that moved away is compacted out of the tables once no furt
 regular compactions, and blob files are rewritten once a fifth of their bytes are garbage.
 The log keeps its size, unless most of its records were erased and it has been idle for 10 s; it is
 then emptied and truncated.
+
+## The rules of 0.7.0
+
+### Sizing
+
+**Memory** decides how many hot keys a node serves at full speed. For keys of 18 bytes with values of 560:
+
+| What fits in memory | Hot keys per node with `--memory 2g` | With `8g` | Cost |
+|---|---|---|---|
+| All values | Up to 1.3 M | Up to 5.4 M | No disk reads and no compactions |
+| All keys and versions | Up to 6 M | Up to 12 M | About 6% of skewed reads use the disk. So does each uncached value in a move or backup. |
+| Neither | More | More | Every write is compacted, which limits a node to tens of thousands of writes per second. |
+
+For other sizes: a record takes 40 bytes plus its key and value in the log, and at least 128. Its key and version take 60 bytes plus the key
+in memory, where they may use half of the log's share. The index takes 21 to 34 bytes per key of the Java heap.
+
+A conditional write, which includes `DEL`, logs two entries, and adds about 50 to at most 1,600 bytes to the header, in memory and on disk. Later blind writes of that key keep
+17 of them, the promise, until the key is purged.
+
+Storage divides its share of `--memory` as follows:
+
+| Use | Share | With `--memory 2g` |
+|---|---|---|
+| Keys, versions and values of the log | 82%, at most 9.3 GiB | 1,045 MiB |
+| RocksDB write buffer | 1/36, at most 64 MiB | 36 MiB |
+| RocksDB block cache, with indexes and filters (1.5 bytes per key) | Half of the rest | 100 MiB |
+| Caches of the tables' versions (32 bytes per key) and values | A quarter of the rest each | 50 MiB each |
+
+**Disk space** must cover the three items below. With `--memory 2g`, that is about 120 GB for 150 GB of JSON that compresses to a third, as the benchmark's does.
+
+- The log takes from 70% of storage's memory to six times that, and at most 8 GiB. With `--memory 2g` that is 0.9 to 5.3 GiB. With more memory, few hot keys keep it at 1 to 2 GiB, until they change.
+- The tables take up to twice the compressed data.
+- Compactions, the reserve and received ranges need 14 GB with `--memory 2g`, which scales with the write buffer. While the tables are below 4.4 GiB (8 GiB from `--memory 4g`),
+  streamed ranges stay uncompressed until their first compaction, if eight times that much is free.
+
+### Limits
+
+- One thread compresses the values that leave the log, at about 100-400 MB/s. That bounds a bulk import per node, and slows other writes until the import has left the log.
+  Writes also slow down if compactions fall behind.
+- Deletes and writes that expire within 10 minutes are slowed while purging runs but is over 15 s behind. They get 80% of the purge rate,
+  and at least 10,000/s per node. Other writes on the same connection or data loop wait behind them.
+- The log grows, or stays large, while over 3% of its oldest bytes are small values that have not been overwritten, even if they never will be.
+- A log that has outgrown the memory can grow only during part of each lap. If many more keys suddenly become hot, up to one former round passes through the tables, which can delay writes by a second.
+- A `GET` outside the log and the caches reads the tables of two replicas, so it is limited by the cores. A `SET` does so only if its key may have a promise, or the tables hold any report or future timestamp.
+- The log does not grow while disk space is low, or while values of 4 KiB or more make up two thirds of the written bytes.
+- A large value is written to disk at least twice, unless it is overwritten before the log wraps. Small values that do not compress are written about 17 times if they are overwritten at random in the tables.
+- Each data loop reads or writes about 8 MiB of values of 1 MiB or more at once, so values of the maximum size take turns.
+- The version cache skips keys that have had a conditional write. Once such a key has left the log, each of its requests reads the tables, unless the value cache holds it.
+- A `SETNEWER` of a key outside the log reads the tables if a filter cannot rule out a promise. That filter has 1/256 of storage's memory in the heap, which with `--memory 2g`
+  suits about 5 M keys with promises in the tables. It is rebuilt after a start, and for each received range that has promises.
+- The caches are empty after a start. The value cache skips records above about 1/64 of its size.
+- The space of purged and overwritten records returns only with compactions.
+- After a large change of `--memory`, the next start first empties the log into the tables. On a full disk the log keeps its size until a later start, unless its keys
+  exceed the new memory. The start then exits, and needs free space or the former setting.
+- The disk must write each 512-byte sector wholly or not at all, because a write to the log repeats the earlier bytes of its first block.

@@ -164,3 +164,80 @@ at first, because its test never delivered the request that it had held.
 ## Joins, leaves and the replacement of a running node
 
 They use the same staging and verification, but [another installation](range-exports.md), because the receiver has tables of its own and takes stores meanwhile.
+
+## The rules of 0.7.0
+
+### Transfers
+
+The receiver requests checksummed chunks of up to 1 MiB. Records merge by version, so repeated and reordered chunks are harmless.
+The receiver picks the cheapest method that yields every record of the source:
+
+| The receiver's copy | Method | Cost |
+|---|---|---|
+| Has a cursor for the source | Read the source's log from the cursor. | The source's writes since the cursor |
+| Has records but no cursor | Compare hashes, or in a large catch-up clone the store. | A scan on both nodes, or the compressed files |
+| Is empty | Export the range, or stream a small one. | The compressed files, or the data |
+| Is empty, as is the whole node, in a takeover | Clone the store of one witness. | The compressed files |
+
+A new copy inherits its source's cursors, so a rebuild streams each range from one rack and only catches up with the other.
+
+Streamed records are written straight to table files, so each byte is written once and the log keeps its hot keys. The main exception is records of the last minute, which go through the log
+so that they stay in memory.
+
+If a connection drops, up to eight exports or runs of 64 MiB are repeated. If either end of a handoff restarts, its up to four unfinished ranges start again. In a cluster of one group, a
+replacement moves the whole ring as one range.
+
+### Store clones
+
+A node that rebuilds all its ranges, after a lost disk or in place of a dead node, copies the files of one witness without decoding them:
+
+1. It copies the source's table and blob files to `records/clone/`, and repeats that for the files that compactions have written meanwhile, up to three times.
+2. The source takes a **snapshot**: hard links to its tables, and a copy of the latest entry of each key in its log, purged keys included. The receiver copies the files that it lacks.
+3. The receiver applies those entries, erases whatever is outside its ranges, and replaces its empty tables in one atomic step.
+4. It catches up with both witnesses from their logs, and votes. Its hot keys are in the tables until their next write.
+
+Each file is read back and checked against the checksums that the source wrote into it, so damage on either disk or in between is found.
+
+| Event | Result |
+|---|---|
+| Either end restarts, or the connection drops | The clone resumes, and repeats at most eight files. A restarted receiver first verifies the others again. |
+| A file is corrupt, short or unreadable | It is fetched again. After three failures the receiver clones the other witness, and then streams records. Once it votes, it has the source verify the file. A source that finds damage restarts, and rebuilds the damaged tokens. |
+| The source's snapshot would leave it too little space for a compaction | The same. A snapshot takes at most the size of the log, and is deleted after a minute or two without a read. |
+
+A clone needs feature level 5, a source with at least 64 MiB of tables, and a takeover of at least 90% of that source's ranges. It is not used during a restore. `--stream-rate` counts the bytes of the files.
+
+A restarted node that neither witness's log reaches back to clones too, because a comparison decodes every small value on three nodes. It keeps its copy until step 3, and erases it only if both witnesses
+vote and have followed its log, so that each holds all that it ever acknowledged. It compares instead in these cases:
+
+- It lacks free space for 1.2 times the source's files, or holds records of other ranges.
+- A witness is down, is moving a range, or does not answer for a minute.
+- Over seven eighths of the files hold values of 4 KiB or more, which a comparison does not read. If many of those have changed, that is slower than a rebuild.
+
+## The first runs with 30 GB
+
+A wiped node clones the store of another rack. Three nodes with 4 pinned cores and `--memory 1g` shared one disk and the loopback interface of an AMD EPYC virtual machine. Each held
+**30 GB of JSON**, which is 10-12 GB of files. The page cache was empty. Times run from the first transfer until the node is ready, which under load is several seconds after it has the third copy.
+
+| Values | Requests/s | Time, s | MB/s of data | CPU of all nodes, s/GB | Client p99 before, and during, ms |
+|---|---|---|---|---|---|
+| 512 bytes | 0 | 28, 28, 24 | 1,072-1,285 | 2.2, 1.7, 1.8 | |
+| 512 bytes, one run | 33,750 | 55 | 553 | 9.2, with the requests | 7.8, and 11.5 |
+| 16 KiB | 0 | 23, 28 | 1,082-1,301 | 1.6, 1.4 | |
+| 16 KiB | 33,750 | 47, 46 | 646-655 | 8.0, 7.7, with the requests | 5.1-5.6, and 8.8-8.9 |
+
+No request failed, and three rebuilds of small values were compared record by record. The final read-back of the clients' keys did not run, so the checker gave no verdict. At 553 MB/s, 150 GB takes 5 minutes and 450 GB takes 14 (extrapolated).
+
+With small values, `cp` and `sync` of the directory took 42 and 57 s, no node exceeded 968 MiB, and the receiver took at most 1.01 times the space of the files. The large values ran on a disk that copied them in 12 s,
+with `--stream-rate 600000000` and twice today's memory for storage.
+
+Two costs come on top. Live records in the source's log must be compressed, at about 12 s of CPU per GB; these logs held 0.2 GB. And both witnesses then compare all keys with the new copy in the
+background, which took 10 s of CPU per million keys on a busy machine.
+
+```sh
+options='--memory 1g --cores-per-node 4 --threads 3 --node-argument=--max-warm-up-ms=1 --rate 0,33750,0,33750'
+bin/tessaline bench rebuild $options --cold-keys 1750000
+# Small values, which are written straight into the tables:
+./mvnw package -DskipTests
+java -XX:+UseZGC -Xmx16g -Dtessaline.launcher="$PWD/bin/tessaline" -cp "$(printf 'tessaline-%s:' {bench,server}/target/{classes,test-classes,'lib/*'})" \
+  dev.tessaline.bench.repair.LargeRebuildBenchmark $options --table-keys 56000000
+```
