@@ -59,3 +59,13 @@ save the wait, but can return a stale value.
 | Backlog | A store that has its quorum waits up to 250 ms for a slow third replica that is not DOWN, within 16 MiB per loop. After that, repair delivers it. |
 | Deadlines | A request that has timed out is removed from every queue, storage's included. |
 | Incomplete groups | Two replicas that share a group form the quorum. A third that shares under a fifth of their ranges gets its stores every 100 ms, unless a round needs it. |
+
+## The bounds of 0.7.0
+
+Retries and hedges would turn a slow cluster into a stalled one, so each is bounded:
+
+- A data loop has at most four unacknowledged batches of queries, and four of stores, per replica. Meanwhile requests accumulate, so a slow link gets fewer and larger packets.
+- A replica acknowledges batches in order, which shows whether a request was lost. No request is sent again only because it is slow.
+- Apart from a short burst, at most one query in 16 is hedged.
+- A store that has its quorum waits up to 250 ms for a slow third replica. After that, repair delivers it.
+- A request that has timed out is removed from every queue, storage's included.

@@ -172,3 +172,36 @@ Storage divides its share of `--memory` as follows:
 - After a large change of `--memory`, the next start first empties the log into the tables. On a full disk the log keeps its size until a later start, unless its keys
   exceed the new memory. The start then exits, and needs free space or the former setting.
 - The disk must write each 512-byte sector wholly or not at all, because a write to the log repeats the earlier bytes of its first block.
+
+## The files of 0.7.0
+
+Copy a data directory only while its node is stopped, or from a file system snapshot: a copy of changing files may be treated as corrupt. So may a directory whose parts were restored separately.
+
+| Path | Content |
+|---|---|
+| `FORMAT` | `tessaline-data 6`, or the earlier release's number until an upgrade is complete. A node reads earlier formats without rewriting them, and refuses unknown ones. |
+| `LOCK` | Locked while a node or `tessaline inspect` uses the directory |
+| `LEASE` | The id of this opening, and a block that is written every second to show that the volume is attached |
+| `MARKER` | The durable positions, which tell a log that lost writes from a torn one. Renewed every 10 s. |
+| `metadata/` | RocksDB: identity, members, range descriptors and repair cursors |
+| `records/ring.log` | The log, written with `O_DIRECT \| O_DSYNC` where the file system supports it |
+| `records/EPOCHS` | The ids of the last openings, which bind the records to `metadata/`, and from feature level 5 the cluster's id. A running node writes it again if it is deleted. |
+| `records/tables/` | RocksDB: records that have left the log |
+| `SYNCED`, in both RocksDB directories | `v1`, the name of the MANIFEST, and the size up to which it is durable |
+| `records/tables/INGESTING*` | Second links to the tables that are being added, with which the next opening recovers from a failed sync |
+| `records/loading/` | Table files of ranges that are arriving or being exported; emptied at a start |
+| `records/clone/` | Files of a store clone that is arriving; deleted once the node holds a range |
+| `records/snapshot/` | The snapshot that another node is cloning; deleted at a start |
+| `records/tables/REPLACEMENT/` | A complete clone, which the next opening puts in place of the tables if a crash has interrupted that |
+| `RESERVE` | Space for use on a full disk. `records/` has one too if it is a volume of its own. |
+| `records/LOST_RANGES` | The tokens of a bad block, until the node has given up its role for them |
+| `damaged/` | The last corrupt files, and the report `DAMAGE`. Delete it when you no longer need it. The node deletes `damaged/records` if its disk fills. If `records/` is a mount point or a symbolic link, its files go to `records/damaged/`. |
+
+The Javadoc of `FrameHeader` and `LogEntry` has the byte layout of the log, and that of `RowCodec` the layout of the tables. Rows are ordered by token and key, in four column families:
+
+| Column family | Rows |
+|---|---|
+| `default` | Every record, with only the length of its value if that has 4 KiB or more |
+| `large-values` | Those large records, in blob files. From data format 6, each value is compressed before RocksDB gets it. |
+| `purge-candidates` | Expiring records, tombstones that can be purged, and records with an open promise, without values |
+| `checkpoint` | The log positions up to which the tables are complete and range erasures are applied, the highest timestamp, whether any key has held a report, and the erased ranges that await a compaction. Also an empty row for each record with a promise. |
