@@ -154,9 +154,14 @@ public final class NodeProcess {
 
     /** Sends SIGTERM, waits for the process to end and returns its exit code. */
     public int terminate() throws InterruptedException {
+        startGracefulStop();
+        return awaitExit(STOP_TIMEOUT);
+    }
+
+    /** Sends SIGTERM, and does not wait for the exit. */
+    public void startGracefulStop() throws InterruptedException {
         prepareForExit();
         getProcess().destroy();
-        return awaitExit(STOP_TIMEOUT);
     }
 
     public int awaitExit(Duration timeout) throws InterruptedException {

@@ -63,6 +63,32 @@ class MaintenanceIT {
         }
     }
 
+    @Test
+    void restartOfWholeRacksFailsNoRequestOfProxiesOrClusterClients() throws Exception {
+        cluster = LocalCluster.start(ClusterSettings.createSmall(directory), 6);
+        NodeProcess proxy = cluster.addProxy("r1");
+        proxy.start();
+        proxy.waitUntilReady(TIMEOUT);
+        try (StockClient proxyClient = new JedisClient(proxy.getAddress(), StockClient.Mode.PLAIN);
+                StockClient clusterClient =
+                        new LettuceClient(cluster.getNode(0).getAddress(), StockClient.Mode.TUNED_CLUSTER)) {
+            List<ClientSession> sessions = List.of(
+                    new ClientSession("proxy", StockClient.Mode.PLAIN, proxyClient),
+                    new ClientSession("lettuce", StockClient.Mode.TUNED_CLUSTER, clusterClient));
+
+            // A node drains only the clients that use it, so the cluster client first connects to each.
+            sessions.forEach(session -> assertThat(session.runRound()).isEmpty());
+
+            assertThat(ClientSession.collectErrorsDuring(sessions, () -> {
+                        for (int index = 0; index < 3; index++) {
+                            restartWhenSafe(List.of(cluster.getNode(index), cluster.getNode(index + 3)));
+                        }
+                    }))
+                    .isEmpty();
+            sessions.forEach(ClientSession::checkAcknowledgedKeys);
+        }
+    }
+
     /** The pipelines are never redirected, so the leaver must outlast the period of their reloads. */
     @Test
     void leaveFailsNoRequestOfClientsThatReloadTheirMapPeriodically() throws Exception {
@@ -185,6 +211,24 @@ class MaintenanceIT {
     private void startCluster(String... startArguments) throws Exception {
         cluster = LocalCluster.start(ClusterSettings.createSmall(directory).withStartArguments(startArguments), 4);
         importKeys();
+    }
+
+    private static void restartWhenSafe(List<NodeProcess> nodes) throws IOException, InterruptedException {
+        String path = nodes.stream().map(NodeProcess::getName).collect(Collectors.joining(",", "/check-stop/", ""));
+        Polling.waitUntil(
+                nodes + " can stop",
+                TIMEOUT,
+                () -> NodeHttp.fetchBody(nodes.getFirst().getAddress(), path).isPresent());
+        for (NodeProcess node : nodes) {
+            node.startGracefulStop();
+        }
+        for (NodeProcess node : nodes) {
+            assertThat(node.awaitExit(TIMEOUT)).isZero();
+            node.start();
+        }
+        for (NodeProcess node : nodes) {
+            node.waitUntilReady(TIMEOUT);
+        }
     }
 
     private static void rebootWhenSafe(NodeProcess node, String hostFlag) throws IOException, InterruptedException {

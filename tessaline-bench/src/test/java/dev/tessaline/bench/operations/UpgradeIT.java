@@ -236,14 +236,14 @@ class UpgradeIT {
     /** The shell's functions map the manual's host names to the nodes, and hand each upgrade to this test. */
     @Test
     void loopOfTheManualUpgradesEveryNode() throws Exception {
-        try (LocalCluster cluster = startCluster(release6Launcher)) {
+        try (LocalCluster cluster =
+                LocalCluster.start(ClusterSettings.createSmall(directory).withLauncher(release6Launcher), 6)) {
             var script = new StringBuilder(
                     "ssh() { touch \"$1.requested\"; until [ -e \"$1.upgraded\" ]; do sleep 0.1; done; }\n");
             script.append("curl() { command curl --noproxy '*'");
-            for (int index = 0; index < 3; index++) {
-                script.append(" --connect-to node-%d:9379:127.0.0.1:%d"
-                        .formatted(
-                                index + 1, cluster.getNode(index).getAddress().getHttpPort()));
+            for (NodeProcess node : cluster.getNodes()) {
+                script.append(" --connect-to %s:9379:127.0.0.1:%d"
+                        .formatted(node.getName(), node.getAddress().getHttpPort()));
             }
             script.append(" \"$@\"; }\n").append(readUpgradeLoop());
             Process shell = new ProcessBuilder("bash", "-c", script.toString())
@@ -253,13 +253,17 @@ class UpgradeIT {
                     .start();
             try {
                 for (int index = 0; index < 3; index++) {
-                    Path request = directory.resolve("node-%d.requested".formatted(index + 1));
-                    Polling.waitUntil("the loop creates " + request, TIMEOUT, () -> Files.exists(request));
-                    NodeProcess node = cluster.getNode(index);
-                    node.terminate();
-                    node.setLauncher(Commands.getLauncher());
-                    node.start();
-                    Files.createFile(directory.resolve("node-%d.upgraded".formatted(index + 1)));
+                    List<NodeProcess> rack = List.of(cluster.getNode(index), cluster.getNode(index + 3));
+                    for (NodeProcess node : rack) {
+                        Path request = directory.resolve(node.getName() + ".requested");
+                        Polling.waitUntil("the loop creates " + request, TIMEOUT, () -> Files.exists(request));
+                        node.terminate();
+                    }
+                    for (NodeProcess node : rack) {
+                        node.setLauncher(Commands.getLauncher());
+                        node.start();
+                        Files.createFile(directory.resolve(node.getName() + ".upgraded"));
+                    }
                 }
                 assertThat(shell.waitFor(TIMEOUT)).as("the loop ended").isTrue();
                 waitUntilLogged(cluster.getNode(0), RAISE_MESSAGE);
@@ -270,10 +274,10 @@ class UpgradeIT {
     }
 
     private static String readUpgradeLoop() throws IOException {
-        Matcher loop = Pattern.compile("To upgrade,.*?```sh\n(.*?)```", Pattern.DOTALL)
+        Matcher loop = Pattern.compile("## Restart or upgrade.*?```sh\n(.*?)```", Pattern.DOTALL)
                 .matcher(Files.readString(Path.of("../docs/operations.md")));
         assertThat(loop.find()).isTrue();
-        return loop.group(1);
+        return loop.group(1).replace("node-", "n");
     }
 
     private LocalCluster startCluster(String launcher) throws Exception {

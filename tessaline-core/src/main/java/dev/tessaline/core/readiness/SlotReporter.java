@@ -140,6 +140,11 @@ public final class SlotReporter implements SlotReports {
     }
 
     @Override
+    public boolean hasAnnouncedStop(NodeId id) {
+        return membership.hasAnnouncedStop(id);
+    }
+
+    @Override
     public int getMissedPollCount(NodeId id) {
         return peerTable.getMissedPollCount(id);
     }

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 public final class TestClusterView implements ClusterView, SlotReports {
     private final List<Member> members = new ArrayList<>();
     private final Set<NodeId> downNodes = new HashSet<>();
+    private final Set<NodeId> stoppedNodes = new HashSet<>();
     private final List<Runnable> listeners = new ArrayList<>();
     private final Map<NodeId, SlotReport> slotReports = new HashMap<>();
     private final Map<NodeId, Integer> missedPollCounts = new HashMap<>();
@@ -43,6 +44,16 @@ public final class TestClusterView implements ClusterView, SlotReports {
 
     public void markDown(int memberIndex) {
         downNodes.add(members.get(memberIndex).id());
+    }
+
+    public void announceStop(int memberIndex) {
+        markDown(memberIndex);
+        stoppedNodes.add(members.get(memberIndex).id());
+    }
+
+    @Override
+    public boolean hasAnnouncedStop(NodeId id) {
+        return stoppedNodes.contains(id);
     }
 
     public void setMissedPollCount(int memberIndex, int count) {

@@ -14,9 +14,11 @@ import dev.tessaline.simulator.cluster.MixedReleases;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.environment.NetworkRule;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -194,6 +196,42 @@ class AvailabilityTest {
             assertThat(checkStop(large, rackNames).reason()).contains("a1 does not reach " + replica.getName());
             cut.remove();
         }
+    }
+
+    @Test
+    @Tag("slow")
+    void checkOfARackProbesSamplesThatCoverEveryCoordinatorAndReplica() {
+        int nodeCount = 210;
+        SimulatedCluster large = SimulatedCluster.create(1, nodeCount);
+        List<String> rackNames = large.getNodes().getActiveNodes(2).stream()
+                .map(SimulatedNode::getName)
+                .toList();
+        Set<List<Object>> links = new HashSet<>();
+        NetworkRule observer = large.getNetwork().drop(packet -> {
+            if (packet.lane() == Lane.CONTROL) {
+                links.add(List.of(packet.source(), packet.destination()));
+            }
+            return false;
+        });
+
+        assertThat(checkStop(large, rackNames).safe()).isTrue();
+
+        observer.remove();
+        // Each probe is answered, and all pairs would be 140 * 209 links.
+        assertThat(links).hasSizeBetween(140 * 32, 2 * nodeCount * 32);
+
+        // The link to its own partner stays, so only the samples can find these faults.
+        SimulatedNode node = large.getTarget("vehicle", 1);
+        SimulatedNode partner = large.getTarget("vehicle", 0);
+        List<SimulatedNode> unreachableNodes = large.getNodes().getActiveNodes(0).stream()
+                .filter(peer -> !peer.equals(partner))
+                .toList();
+        large.getNetwork()
+                .drop(packet -> packet.lane() != Lane.DATAGRAM
+                        && packet.involvesHost(node.getHost())
+                        && unreachableNodes.stream().anyMatch(peer -> packet.involvesHost(peer.getHost())));
+
+        assertThat(checkStop(large, rackNames).reason()).contains("does not reach " + node.getName());
     }
 
     @Test

@@ -28,12 +28,6 @@ import java.util.stream.Collectors;
  * ReplicaProbe}, and whatever they do not prove is a {@link ReplicaFault}. Confined to the control loop.
  */
 final class ReplicaVerifier {
-    /** Ten requests per millisecond keep the replies within a default UDP receive buffer. */
-    static final Duration PARTNER_PROBE_INTERVAL = Duration.ofNanos(100_000);
-
-    /** If every member pings the same peers, this limits each of those to 200 new connections per second. */
-    static final Duration COORDINATOR_PROBE_INTERVAL = Duration.ofMillis(5);
-
     private static final Duration REPLY_ALLOWANCE = Duration.ofMillis(500);
 
     private final ControlContext context;
@@ -53,17 +47,10 @@ final class ReplicaVerifier {
                 || report.getMeasureOrZero(Measure.QUORUM_FAILURE_COUNT) > 0;
     }
 
-    /**
-     * Passes the faults among the keys of {@code peersByMember} to {@code onComplete}.
-     *
-     * @param peersByMember for each member, those with which it must form quorums
-     * @param memberInterval the time per probed member over which the requests are spread
-     */
-    void findFaults(
-            Map<Member, List<Member>> peersByMember,
-            Lane lane,
-            Duration memberInterval,
-            Consumer<List<ReplicaFault>> onComplete) {
+    /** Passes the faults among the members and links of {@code plan} to {@code onComplete}. */
+    void findFaults(ProbePlan plan, Lane lane, Consumer<List<ReplicaFault>> onComplete) {
+        Map<Member, Set<Member>> peersByMember = plan.getPeersByMember();
+        Duration memberInterval = plan.getMemberInterval();
         List<Member> probedMembers = List.copyOf(peersByMember.keySet());
         Map<NodeId, ReplicaProbe.Result> results = new HashMap<>();
         Runnable finish = () -> onComplete.accept(evaluateResults(peersByMember, results));
@@ -134,7 +121,7 @@ final class ReplicaVerifier {
     }
 
     private List<ReplicaFault> evaluateResults(
-            Map<Member, List<Member>> peersByMember, Map<NodeId, ReplicaProbe.Result> results) {
+            Map<Member, Set<Member>> peersByMember, Map<NodeId, ReplicaProbe.Result> results) {
         List<ReplicaFault> faults = new ArrayList<>();
         peersByMember.forEach((member, peers) -> {
             ReplicaProbe.Result result = results.get(member.id());

@@ -2,7 +2,6 @@ package dev.tessaline.core.node.admin;
 
 import dev.tessaline.core.health.HealthReport;
 import dev.tessaline.core.health.Measure;
-import dev.tessaline.core.health.ReplicaProbe;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.MemberPoll;
@@ -36,8 +35,6 @@ import dev.tessaline.core.wire.Encodable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -47,7 +44,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -177,46 +173,11 @@ final class StatusCollector {
                         stoppedNames.contains(member.name()) || verifier.hasSymptom(reports.apply(member.id())))
                 .map(Member::id)
                 .toList());
-        Map<NodeId, Member> membersById =
-                replies.members.stream().collect(Collectors.toMap(Member::id, member -> member));
-        Set<NodeId> participants = availability.findParticipants(ranges, Integer.MAX_VALUE);
-        RangeSet stoppedRanges = replies.members.stream()
-                .filter(member -> stoppedNames.contains(member.name()))
-                .map(member -> availability.getHeldRanges(member.id()))
-                .reduce(RangeSet.EMPTY, RangeSet::union);
-        List<Member> stoppedRangeParticipants = availability.findParticipants(stoppedRanges, Integer.MAX_VALUE).stream()
-                .flatMap(id -> Stream.ofNullable(membersById.get(id)))
-                .toList();
-        Map<Member, List<Member>> peersByMember = new LinkedHashMap<>();
-        for (Member member : replies.members) {
-            Set<Member> peers = new LinkedHashSet<>();
-            if (participants.contains(member.id())) {
-                RangeSet sharedRanges = ranges.intersect(availability.getHeldRanges(member.id()));
-                availability.findParticipants(sharedRanges, ReplicaProbe.MAX_PEER_COUNT).stream()
-                        .flatMap(id -> Stream.ofNullable(membersById.get(id)))
-                        .filter(peer -> peer.rack() != member.rack())
-                        .limit(ReplicaProbe.MAX_PEER_COUNT)
-                        .forEach(peers::add);
-            }
-            // Every member that keeps running, by any of the requests, coordinates every key.
-            if (replies.summaries.containsKey(member.id())
-                    && requests.stream().anyMatch(names -> !names.contains(member.name()))) {
-                stoppedRangeParticipants.stream()
-                        .filter(peer -> !peer.id().equals(member.id()))
-                        .forEach(peers::add);
-            }
-            if (participants.contains(member.id()) || !peers.isEmpty()) {
-                peersByMember.put(member, List.copyOf(peers));
-            }
-        }
+        ProbePlan plan = new ProbePlan(availability, replies.members);
+        plan.addReplicas(ranges);
+        requests.forEach(names -> plan.addCoordinators(Set.copyOf(names), replies.summaries.keySet()));
         Lane lane = services.getPeers().hasRefutedVerdict() ? Lane.CONTROL : Lane.DATAGRAM;
-        verifier.findFaults(
-                peersByMember,
-                lane,
-                stoppedNames.isEmpty()
-                        ? ReplicaVerifier.PARTNER_PROBE_INTERVAL
-                        : ReplicaVerifier.COORDINATOR_PROBE_INTERVAL,
-                onComplete);
+        verifier.findFaults(plan, lane, onComplete);
     }
 
     private void pollMembers(Consumer<Replies> onComplete) {

@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ public final class SlotHints {
     private final Inputs inputs;
     private final CrashDetector crashes;
     private final CandidateTracker tracker;
+    private final DrainingPeers drainingPeers;
     private final BooleanSupplier hasClients;
     private final Runnable settlementListener;
     private final NodeAddress localAddress;
@@ -50,6 +52,7 @@ public final class SlotHints {
     private final Deque<BitSet> localSlotHistory = new ArrayDeque<>();
 
     private List<SlotCandidate> candidates = List.of();
+    private Set<NodeId> drainingIds = Set.of();
     private SlotMap map;
     private BitSet recentSlots = new BitSet();
     private long localChangeNanos;
@@ -73,6 +76,7 @@ public final class SlotHints {
         this.inputs = inputs;
         this.crashes = new CrashDetector(controlLoop, inputs);
         this.tracker = new CandidateTracker(inputs, crashes);
+        this.drainingPeers = new DrainingPeers(inputs);
         this.hasClients = hasClients;
         this.settlementListener = settlementListener;
         this.localAddress = tracker.getLocalMember().address();
@@ -108,9 +112,12 @@ public final class SlotHints {
 
     public ClusterTopology getTopology() {
         AdvertisedPorts ports = startUpdates().ports();
-        if (topology == null || topology.getPorts() != ports) {
+        Set<NodeId> currentDrainingIds = drainingPeers.findIds(clock.getTimeNanos());
+        if (topology == null || topology.getPorts() != ports || !currentDrainingIds.equals(drainingIds)) {
+            drainingIds = currentDrainingIds;
             List<Member> availableMembers = candidates.stream()
-                    .filter(SlotCandidate::available)
+                    .filter(candidate -> candidate.available()
+                            || drainingIds.contains(candidate.member().id()))
                     .map(SlotCandidate::member)
                     .toList();
             topology = new ClusterTopology(map, availableMembers, tracker.getLocalMember(), ports);
@@ -169,6 +176,7 @@ public final class SlotHints {
     }
 
     private SlotMap assignSlots(List<SlotCandidate> newCandidates) {
+        drainingPeers.recordReplacedCandidates(candidates, clock.getTimeNanos());
         candidates = newCandidates;
         topology = null;
         SlotMap newMap = SlotAssigner.assignSlots(inputs.cluster().getTokenMap(), candidates);
