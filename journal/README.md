@@ -13,6 +13,7 @@ release of their time; [the manual](../README.md) describes the present one. [bu
 - [Token allocation](token-allocation.md)
 - [Replica groups](replica-groups.md)
 - [Ownership: descriptors against timed waits and against a consensus log](ownership.md)
+- [The ownership protocol in full](ownership-specification.md)
 - [A restart proves its disk, or asks both witnesses](restart-proof.md)
 - [The feature level](feature-level.md)
 - [The upgrade to feature level 5](upgrade-to-level-5.md)

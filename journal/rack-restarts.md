@@ -22,9 +22,17 @@ Each request of a shared poll gets its own sample, so that a check of a rack doe
 ## Result
 
 A rack's check needs about 32 links per running member, which is computed as 9,000 at 400 members and 65,000 at 3,000. Each replica then gets few connections, so the requests are spread over
-at most 0.3 s instead of 2 s and 15 s. `AvailabilityTest` bounds the links at 210 simulated members, and finds a replica that only its partner's rack cannot reach.
+at most 0.3 s instead of 2 s and 15 s. `AvailabilityTest` bounds the links at 210 simulated members, and finds a replica that only its own partner reaches in one rack.
 
 **The price.** If the stopping nodes have more than 32 running partners, one cut link between a coordinator and a replica of another group can go unnoticed. During the stop, that coordinator then fails the keys
 of that group. Up to 16 replica groups are still checked completely, and so is every rack of a cluster of up to 48 nodes. With independent tokens, a single node of a larger cluster already has more partners.
 
 `MaintenanceIT` restarts the racks of six processes under a proxy and a cluster client, and `UpgradeIT` runs the manual's loop from 0.6.0. A rack of hundreds of real processes was not restarted in this way.
+
+## What the test with Lettuce found
+
+Two of the first four runs, on saturated CPUs, failed one call of Lettuce. Neither cause is special to racks.
+
+- `Unable to connect`: the client had not yet used a node, which therefore ended its drain after a second. That is the known issue of idle cluster clients, so the test now connects first.
+- `Connection closed`: peers dropped a stopping node from `CLUSTER NODES` at once, and Lettuce closes such a connection with its unanswered commands. `DrainingPeers` now keeps it listed, without slots, until its connection ends or for 8 s.
+  Listing every stopped member would make each reload of Lettuce wait for machines that are off. The cause is inferred from that known behavior and the code; the failure was too rare to trace.
