@@ -75,21 +75,32 @@ public final class RangeSet implements Encodable {
     }
 
     public RangeSet intersect(RangeSet other) {
+        return new RangeSet(listOverlaps(other, Integer.MAX_VALUE));
+    }
+
+    public boolean intersects(RangeSet other) {
+        return !listOverlaps(other, 1).isEmpty();
+    }
+
+    /** Returns the first {@code maxCount} common ranges. The cost follows the smaller set, since the larger may have 100,000 ranges. */
+    private List<TokenRange> listOverlaps(RangeSet other, int maxCount) {
+        if (ranges.size() > other.ranges.size()) {
+            return other.listOverlaps(this, maxCount);
+        }
         List<TokenRange> overlaps = new ArrayList<>();
-        int index = 0;
-        int otherIndex = 0;
-        while (index < ranges.size() && otherIndex < other.ranges.size()) {
-            TokenRange overlap = ranges.get(index).intersect(other.ranges.get(otherIndex));
-            if (overlap != null) {
-                overlaps.add(overlap);
-            }
-            if (ranges.get(index).last() < other.ranges.get(otherIndex).last()) {
-                index++;
-            } else {
-                otherIndex++;
+        for (int index = 0; index < firstTokens.length && overlaps.size() < maxCount; index++) {
+            TokenRange range = ranges.get(index);
+            int otherIndex = Math.max(0, IntervalSnapshot.findFloorIndex(other.firstTokens, range.first()));
+            while (otherIndex < other.firstTokens.length
+                    && other.firstTokens[otherIndex] <= range.last()
+                    && overlaps.size() < maxCount) {
+                TokenRange overlap = range.intersect(other.ranges.get(otherIndex++));
+                if (overlap != null) {
+                    overlaps.add(overlap);
+                }
             }
         }
-        return new RangeSet(overlaps);
+        return overlaps;
     }
 
     public RangeSet subtract(RangeSet other) {

@@ -58,6 +58,10 @@ class IntervalModelTest {
             assertThat(left.intersect(right).contains(token)).isEqualTo(inLeft && right.contains(token));
             assertThat(left.subtract(right).contains(token)).isEqualTo(inLeft && !right.contains(token));
         }
+        assertThat(left.intersects(right))
+                .isEqualTo(Arrays.stream(TOKENS).anyMatch(token -> left.contains(token) && right.contains(token)));
+        assertThat(left.intersect(right))
+                .isEqualTo(left.complement().union(right.complement()).complement());
         assertThat(left.union(left.complement())).isEqualTo(RangeSet.ALL);
     }
 

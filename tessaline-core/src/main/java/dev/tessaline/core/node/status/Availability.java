@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -37,6 +38,10 @@ public final class Availability {
     private final TokenMap tokenMap;
     private final Map<NodeId, UnsettledMember> unsettledById = new HashMap<>();
     private final Map<NodeId, RangeSet> incomingRangesById = new HashMap<>();
+
+    /** A cache for any thread. With 256 tokens per node, computing them would otherwise take a third of a poll. */
+    private final Map<NodeId, RangeSet> targetRangesById = new ConcurrentHashMap<>();
+
     private final List<PendingRange> pendingRanges;
     private final List<RangeSet> rangesWithoutOwnerByRack;
     private final List<ReplicaFault> faults;
@@ -113,7 +118,7 @@ public final class Availability {
     public SortedSet<NodeId> findParticipants(RangeSet ranges, int maxCount) {
         SortedSet<NodeId> ids = new TreeSet<>();
         unsettledById.forEach((id, node) -> {
-            if (node.isWorking() && !getHeldRanges(id).intersect(ranges).isEmpty()) {
+            if (ids.size() < maxCount && node.isWorking() && holdsAny(id, ranges)) {
                 ids.add(id);
             }
         });
@@ -137,13 +142,16 @@ public final class Availability {
     /** Returns the causes of the faults that concern some of {@code ranges}, as further clauses of a sentence. */
     public String describeFaults(RangeSet ranges) {
         return faults.stream()
-                .filter(fault -> !getHeldRanges(Objects.requireNonNullElse(fault.peer(), fault.member())
-                                .id())
-                        .intersect(ranges)
-                        .isEmpty())
+                .filter(fault -> holdsAny(
+                        Objects.requireNonNullElse(fault.peer(), fault.member()).id(), ranges))
                 .limit(MAX_DESCRIBED_FAULT_COUNT)
                 .map(fault -> "; " + fault.cause())
                 .collect(Collectors.joining());
+    }
+
+    private boolean holdsAny(NodeId id, RangeSet ranges) {
+        return getVotingRanges(id).intersects(ranges)
+                || incomingRangesById.getOrDefault(id, RangeSet.EMPTY).intersects(ranges);
     }
 
     private void markNotWorking(Member member) {
@@ -151,8 +159,7 @@ public final class Availability {
         unsettledById.put(
                 member.id(),
                 node == null
-                        ? new UnsettledMember(
-                                member, false, RangeSet.EMPTY, false, tokenMap.getTargetRanges(member.id()))
+                        ? new UnsettledMember(member, false, RangeSet.EMPTY, false, getTargetRanges(member.id()))
                         : new UnsettledMember(
                                 member, false, node.receivingRanges, node.blocksHandoffs, node.votingRanges));
     }
@@ -233,9 +240,9 @@ public final class Availability {
         }
         // A range that has yet to move awaits its silent source, and not its target.
         RangeSet ranges = isSilent(id)
-                ? tokenMap.getTargetRanges(id)
+                ? getTargetRanges(id)
                         .union(findPendingRanges(pending -> pending.source().equals(id)))
-                : tokenMap.getTargetRanges(id)
+                : getTargetRanges(id)
                         .subtract(
                                 findPendingRanges(pending -> pending.target().equals(id) && isSilent(pending.source())))
                         .union(getVotingRanges(id));
@@ -246,7 +253,7 @@ public final class Availability {
         if (tokenMap.getNodeCount(rack) == 0) {
             return RangeSet.ALL;
         }
-        return unite(listUnsettled(rack).map(node -> tokenMap.getTargetRanges(node.member.id())))
+        return unite(listUnsettled(rack).map(node -> getTargetRanges(node.member.id())))
                 .subtract(unite(
                         listUnsettled(rack).filter(UnsettledMember::isWorking).map(UnsettledMember::getVotingRanges)));
     }
@@ -254,7 +261,7 @@ public final class Availability {
     private void addReceivers(int rack) {
         RangeSet ownedRanges = unite(listUnsettled(rack).map(UnsettledMember::getVotingRanges));
         listUnsettled(rack).forEach(node -> {
-            RangeSet missingRanges = tokenMap.getTargetRanges(node.member.id()).subtract(node.getVotingRanges());
+            RangeSet missingRanges = getTargetRanges(node.member.id()).subtract(node.getVotingRanges());
             // Only its owner aborts a handoff, so the member of a silent owner stays pending when it is no longer the
             // target.
             incomingRangesById.put(
@@ -291,7 +298,11 @@ public final class Availability {
 
     private RangeSet getVotingRanges(NodeId id) {
         UnsettledMember node = unsettledById.get(id);
-        return node == null ? tokenMap.getTargetRanges(id) : node.getVotingRanges();
+        return node == null ? getTargetRanges(id) : node.getVotingRanges();
+    }
+
+    private RangeSet getTargetRanges(NodeId id) {
+        return targetRangesById.computeIfAbsent(id, tokenMap::getTargetRanges);
     }
 
     private Stream<UnsettledMember> listUnsettled(int rack) {
