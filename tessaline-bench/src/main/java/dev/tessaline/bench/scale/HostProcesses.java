@@ -20,10 +20,12 @@ import org.apache.commons.io.FileUtils;
 final class HostProcesses {
     private final Path directory;
     private final List<String> startArguments;
+    private final List<String> initArguments;
 
-    HostProcesses(Path directory, List<String> startArguments) {
+    HostProcesses(Path directory, List<String> startArguments, List<String> initArguments) {
         this.directory = directory;
         this.startArguments = startArguments;
+        this.initArguments = initArguments;
     }
 
     void startNode(HostLayout layout, int node) throws IOException {
@@ -45,9 +47,16 @@ final class HostProcesses {
         Files.writeString(getPath(node, ".pid"), Long.toString(process.pid()));
     }
 
+    void startInit(NodeAddress address, int founderCount) throws IOException {
+        List<String> arguments = new ArrayList<>(
+                List.of("init", "--host", address.toString(), "--expect", Integer.toString(founderCount)));
+        arguments.addAll(initArguments);
+        startCommand(arguments);
+    }
+
     /** Starts an administrative command and returns at once. */
-    void startCommand(String... arguments) throws IOException {
-        launchCommand(List.of(arguments), directory.resolve("commands.log"));
+    void startCommand(List<String> arguments) throws IOException {
+        launchCommand(arguments, directory.resolve("commands.log"));
     }
 
     private static Process launchCommand(List<String> arguments, Path logFile) throws IOException {

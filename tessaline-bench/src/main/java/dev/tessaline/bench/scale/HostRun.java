@@ -68,7 +68,8 @@ final class HostRun {
         startNodes(
                 IntStream.range(firstJoiner, layout.getStartedCount()).boxed().toList());
         for (int node : leavers) {
-            processes.startCommand("leave", "--host", layout.getAddress(node).toString());
+            processes.startCommand(
+                    List.of("leave", "--host", layout.getAddress(node).toString()));
         }
         return leavers;
     }

@@ -11,6 +11,8 @@ enum Metric {
     HEARTBEAT_BYTES("tessaline_heartbeat_sent_bytes_total "),
     STREAMED_BYTES("tessaline_streaming_received_bytes_total"),
     OWNERSHIP_EVENTS("tessaline_ownership_events_total{"),
+    HEALING_EXCLUSIONS("tessaline_healing_started_total "),
+    HEAP_BYTES("tessaline_heap_used_bytes "),
     INTERVALS("tessaline_ownership_intervals "),
     CONNECTIONS("tessaline_peer_connections "),
     RESIDENT_KIB("VmRSS:"),

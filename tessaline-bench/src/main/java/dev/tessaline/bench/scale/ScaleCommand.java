@@ -62,6 +62,9 @@ public final class ScaleCommand implements Callable<Integer> {
     @Option(names = "--memory", paramLabel = "SIZE", description = "Memory of each node.")
     String memory = "128m";
 
+    @Option(names = "--independent-tokens", description = "The start step creates a cluster without replica groups.")
+    boolean independentTokens;
+
     @Option(names = "--stop", description = "After the steps, kill this host's nodes and delete their data.")
     boolean stopRequested;
 
@@ -69,8 +72,10 @@ public final class ScaleCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         List<Step> steps = stepTexts.stream().map(Step::parse).toList();
         checkArguments(steps);
-        HostProcesses processes =
-                new HostProcesses(Files.createDirectories(directory).toAbsolutePath(), List.of("--memory", memory));
+        HostProcesses processes = new HostProcesses(
+                Files.createDirectories(directory).toAbsolutePath(),
+                List.of("--memory", memory),
+                independentTokens ? List.of("--independent-tokens") : List.of());
         long startMillis = startSeconds * 1000;
         for (Step step : steps) {
             if (step.kind() == Step.Kind.START) {

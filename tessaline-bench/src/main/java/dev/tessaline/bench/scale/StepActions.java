@@ -72,9 +72,7 @@ final class StepActions {
                     address + " is listening",
                     LISTEN_TIMEOUT,
                     () -> NodeHttp.fetchBody(address, "/metrics").isPresent());
-            run.getProcesses()
-                    .startCommand(
-                            "init", "--host", address.toString(), "--expect", Integer.toString(layout.founderCount()));
+            run.getProcesses().startInit(address, layout.founderCount());
         }
     }
 

@@ -67,6 +67,7 @@ final class StepMeasurements {
         addMeanAndMax("sent_bytes_per_second", node -> node.getRate(Metric.SENT_BYTES));
         addMeanAndMax("cpu_percent", node -> node.getRate(Metric.CPU_MILLIS) / 10);
         addMeanAndMax("resident_mb", node -> node.getValue(Metric.RESIDENT_KIB) * 1024 / 1e6);
+        addMeanAndMax("heap_mb", node -> node.getValue(Metric.HEAP_BYTES) / 1e6);
         addMeanAndMax("threads", node -> node.getValue(Metric.THREADS));
         addMeanAndMax("connections", node -> node.getValue(Metric.CONNECTIONS));
         addMeanAndMax("intervals", node -> node.getValue(Metric.INTERVALS));
@@ -109,6 +110,7 @@ final class StepMeasurements {
         measurements.put("healthy_nodes_marked_down", (double) steadyNames.stream()
                 .filter(name -> events.containsKey("member " + name + DOWN_TEXT))
                 .count());
+        measurements.put("healing_exclusions", sumIncreases(Metric.HEALING_EXCLUSIONS));
         measurements.put("ownership_events", sumIncreases(Metric.OWNERSHIP_EVENTS));
         measurements.put("streamed_bytes", sumIncreases(Metric.STREAMED_BYTES));
         addMeanAndMax("gossip_bytes_per_second", node -> node.getRate(Metric.GOSSIP_BYTES));
