@@ -49,10 +49,7 @@ public record ClusterStatus(
     public List<String> findAwaitedNames(RangeSet ranges) {
         return nodes.stream()
                 .map(MemberStatus::member)
-                .filter(member -> !availability
-                        .findRangesAwaiting(member)
-                        .intersect(ranges)
-                        .isEmpty())
+                .filter(member -> availability.findRangesAwaiting(member).intersects(ranges))
                 .map(Member::name)
                 .toList();
     }
