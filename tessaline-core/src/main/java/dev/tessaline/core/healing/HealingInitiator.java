@@ -158,10 +158,10 @@ final class HealingInitiator {
         attemptsBySubject.clear();
         List<Member> dueSubjects = new ArrayList<>();
         for (Member subject : policy.isSuspended() ? List.<Member>of() : policy.getSubjects()) {
-            int turn = subject.rack() == local.rack() && isDue(subject)
+            int turn = subject.rack() == local.rack()
                     ? policy.listInitiators(subject).indexOf(local)
                     : -1;
-            if (turn >= 0) {
+            if (turn >= 0 && isDue(subject)) {
                 Attempt attempt = previousAttempts.getOrDefault(subject.id(), new Attempt(nowNanos));
                 attemptsBySubject.put(subject.id(), attempt);
                 if (nowNanos - attempt.dueNanos >= turn * TURN_DURATION.toNanos()) {

@@ -41,6 +41,9 @@ final class HealingPolicy {
     /** For each rack that has an UP member, since when that has been so. */
     private final Map<Integer, Long> rackUpNanos = new HashMap<>();
 
+    /** Every node of a subject's rack asks for its initiators twice a second, so they are computed once per view. */
+    private final Map<Member, List<Member>> initiatorsBySubject = new HashMap<>();
+
     HealingPolicy(HealingContext context) {
         this.context = context;
         this.membership = context.membership();
@@ -67,6 +70,7 @@ final class HealingPolicy {
             }
         }
         updateUpRacks();
+        initiatorsBySubject.clear();
         subjects = membership.getMembers().stream().filter(this::isSubject).toList();
         manyNodesDown = membership.isIsolated()
                 || isAboveFraction(
@@ -202,6 +206,10 @@ final class HealingPolicy {
      * tokens, or else its rack's standby members, or else those that stay. No spare replaces a subject that is no target.
      */
     List<Member> listInitiators(Member subject) {
+        return initiatorsBySubject.computeIfAbsent(subject, this::computeInitiators);
+    }
+
+    private List<Member> computeInitiators(Member subject) {
         List<Member> members = membership.getMembers().stream()
                 .filter(member ->
                         member.rack() == subject.rack() && membership.isUp(member.id()) && !isYielding(member))
