@@ -12,13 +12,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The members in id order, departed ones included. Immutable. */
 final class MemberTable {
-    static final MemberTable EMPTY = new MemberTable(new long[0], List.of());
+    static final MemberTable EMPTY = createTable(List.of());
 
     private final long[] ids;
+
+    /** An open-addressing hash table of the indexes in {@link #ids}. Over half of its slots are free, and hold -1. */
+    private final int[] indexesBySlot;
+
     private final List<Member> members;
 
-    private MemberTable(long[] ids, List<Member> members) {
+    private MemberTable(long[] ids, int[] indexesBySlot, List<Member> members) {
         this.ids = ids;
+        this.indexesBySlot = indexesBySlot;
         this.members = Collections.unmodifiableList(members);
     }
 
@@ -34,16 +39,35 @@ final class MemberTable {
             }
         }
         if (updated.size() == ids.length) {
-            return new MemberTable(ids, updated);
+            return new MemberTable(ids, indexesBySlot, updated);
         }
         updated.sort(Comparator.comparing(Member::id));
-        return new MemberTable(
-                updated.stream().mapToLong(member -> member.id().value()).toArray(), updated);
+        return createTable(updated);
     }
 
-    /** Returns the index of {@code id} in {@link #getMembers}, or a negative number. */
+    private static MemberTable createTable(List<Member> members) {
+        long[] ids = members.stream().mapToLong(member -> member.id().value()).toArray();
+        int[] indexesBySlot = new int[4 * Integer.highestOneBit(Math.max(1, ids.length))];
+        Arrays.fill(indexesBySlot, -1);
+        for (int index = 0; index < ids.length; index++) {
+            indexesBySlot[findSlot(ids, indexesBySlot, ids[index])] = index;
+        }
+        return new MemberTable(ids, indexesBySlot, members);
+    }
+
+    /** Returns the slot that holds the index of {@code id}, or else the free one that would. */
+    private static int findSlot(long[] ids, int[] indexesBySlot, long id) {
+        int mask = indexesBySlot.length - 1;
+        int slot = Long.hashCode(id) & mask;
+        while (indexesBySlot[slot] >= 0 && ids[indexesBySlot[slot]] != id) {
+            slot = (slot + 1) & mask;
+        }
+        return slot;
+    }
+
+    /** Returns the index of {@code id} in {@link #getMembers}, or -1. */
     int findIndex(NodeId id) {
-        return Arrays.binarySearch(ids, id.value());
+        return indexesBySlot[findSlot(ids, indexesBySlot, id.value())];
     }
 
     @Nullable

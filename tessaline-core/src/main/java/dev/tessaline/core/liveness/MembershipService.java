@@ -83,8 +83,10 @@ public final class MembershipService implements ClusterView, MembershipControl {
     }
 
     private void loadStoredMembers() {
-        List<Member> members =
-                store.loadMembers().stream().filter(table::restoreMember).toList();
+        List<Member> members = store.loadMembers().stream()
+                .map(settings.memberInterner())
+                .filter(table::restoreMember)
+                .toList();
         view = new ViewSnapshot(
                 view.members().withMembers(members),
                 settings.tokenMapUpdater().apply(view.tokenMap(), members),
@@ -340,7 +342,8 @@ public final class MembershipService implements ClusterView, MembershipControl {
         @Override
         public void onEntryChanged(@Nullable GossipEntry previous, GossipEntry current) {
             if (previous == null || !previous.member().equals(current.member())) {
-                unpublishedMembers.put(current.member().id(), current.member());
+                unpublishedMembers.put(
+                        current.member().id(), settings.memberInterner().apply(current.member()));
                 store.saveLater(current.member());
             }
             slotReports.recordEntry(current);

@@ -87,8 +87,7 @@ public final class TuningOptions {
                 Duration.ofMillis(pauseAllowanceMillis),
                 LivenessSettings.DEFAULT.phiThreshold());
         return new ProtocolSettings(
-                new MembershipSettings(
-                        MembershipSettings.DEFAULT.gossip(), liveness, MembershipSettings.DEFAULT.tokenMapUpdater()),
+                MembershipSettings.DEFAULT.withLiveness(liveness),
                 OwnershipSettings.DEFAULT.withDiskTrust(restartOptions.getDiskTrust()),
                 ReplicationSettings.DEFAULT
                         .withRequestTimeout(requestOptions.getRequestTimeout())

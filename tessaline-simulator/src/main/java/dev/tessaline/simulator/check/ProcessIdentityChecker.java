@@ -2,6 +2,7 @@ package dev.tessaline.simulator.check;
 
 import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.environment.Packet;
 import dev.tessaline.simulator.environment.SimulatedHost;
@@ -41,12 +42,15 @@ public final class ProcessIdentityChecker {
     /** Describes a node that takes a running member for an earlier process, or returns null. */
     static @Nullable String findOutdatedView(NodeRegistry nodes) {
         List<SimulatedNode> members = nodes.getRunningMembers();
-        for (SimulatedNode subject : members) {
-            long processId = subject.getProcessId();
-            for (SimulatedNode observer : members) {
-                Member known = observer.getView().getMember(subject.getId());
-                if (known != null && known.processId() != processId) {
-                    return "%s runs process %d, but %s knows %s".formatted(subject, processId, observer, known);
+        List<NodeId> ids = members.stream().map(SimulatedNode::getId).toList();
+        long[] processIds =
+                members.stream().mapToLong(SimulatedNode::getProcessId).toArray();
+        for (SimulatedNode observer : members) {
+            for (int index = 0; index < processIds.length; index++) {
+                Member known = observer.getView().getMember(ids.get(index));
+                if (known != null && known.processId() != processIds[index]) {
+                    return "%s runs process %d, but %s knows %s"
+                            .formatted(members.get(index), processIds[index], observer, known);
                 }
             }
         }

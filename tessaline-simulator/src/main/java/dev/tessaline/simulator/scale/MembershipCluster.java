@@ -48,7 +48,7 @@ final class MembershipCluster {
     MembershipCluster(long seed, int nodeCount, MembershipSettings settings, Duration warmUpTime) {
         this.simulation = new Simulation(seed);
         this.random = simulation.createRandom();
-        this.settings = SharedTokenMaps.addTo(settings);
+        this.settings = SharedViews.addTo(settings);
         List<Member> founders = new ArrayList<>();
         TokenMap map = TokenMap.EMPTY;
         for (int index = 0; index < nodeCount; index++) {
