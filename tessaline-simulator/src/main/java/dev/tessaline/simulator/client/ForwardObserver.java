@@ -24,7 +24,7 @@ final class ForwardObserver {
 
     private record BatchId(long senderId, long batchId) {}
 
-    private record Resend(SimulatedHost home, long firstSendNanos) {}
+    private record Resend(SimulatedHost home, long firstSendNanos, long lastSendNanos) {}
 
     ForwardObserver(NodeRegistry nodes) {
         this.nodes = nodes;
@@ -38,8 +38,7 @@ final class ForwardObserver {
     @Nullable
     SimulatedNode findLateHome(SimulatedNode coordinator, List<Key> keys, Call call, long startNanos) {
         RequestException failure = call.getFailure();
-        SimulatedProxy proxy = nodes.findServingProxy(coordinator);
-        SimulatedHost host = proxy == null ? coordinator.getHost() : proxy.getHost();
+        SimulatedHost host = getSendingHost(coordinator);
         return failure == null || !failure.getKind().isTimeout()
                 ? null
                 : keys.stream()
@@ -50,14 +49,26 @@ final class ForwardObserver {
                         .orElse(null);
     }
 
+    /** Returns whether {@code coordinator} has sent a batch on {@code key} again since {@code startNanos}. */
+    boolean hasResentSince(SimulatedNode coordinator, Key key, long startNanos) {
+        Resend resend = lastResends.get(new Source(getSendingHost(coordinator), key));
+        return resend != null && resend.lastSendNanos >= startNanos;
+    }
+
+    private SimulatedHost getSendingHost(SimulatedNode coordinator) {
+        SimulatedProxy proxy = nodes.findServingProxy(coordinator);
+        return proxy == null ? coordinator.getHost() : proxy.getHost();
+    }
+
     private void observePacket(Packet packet) {
         if (packet.type() == ForwardedBatch.TYPE) {
             ForwardedBatch batch = ForwardedBatch.decode(new WireReader(packet.payload()));
-            Long firstNanos = firstSendNanos.putIfAbsent(
-                    new BatchId(batch.senderId(), batch.batchId()),
-                    nodes.getSimulation().getScheduler().getTimeNanos());
+            long nowNanos = nodes.getSimulation().getScheduler().getTimeNanos();
+            Long firstNanos = firstSendNanos.putIfAbsent(new BatchId(batch.senderId(), batch.batchId()), nowNanos);
             if (firstNanos != null) {
-                lastResends.put(new Source(packet.source(), batch.key()), new Resend(packet.destination(), firstNanos));
+                lastResends.put(
+                        new Source(packet.source(), batch.key()),
+                        new Resend(packet.destination(), firstNanos, nowNanos));
             }
         }
     }

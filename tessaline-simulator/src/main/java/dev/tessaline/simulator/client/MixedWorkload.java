@@ -375,13 +375,7 @@ final class MixedWorkload {
             callCount++;
             call.setDescription("%s of %s from %s"
                     .formatted(name, key, simulation.getScheduler().getTime()));
-            long earlyReplyLimitNanos = simulation.getScheduler().getTimeNanos()
-                    + nodes.getSettings()
-                                    .protocol()
-                                    .replication()
-                                    .requestTimeout()
-                                    .toNanos()
-                            / 2;
+            long startNanos = simulation.getScheduler().getTimeNanos();
             boolean needsUpgrade = !Connections.canPropose(coordinator) && !COMMANDS_OF_LEVEL_4.contains(name);
             int conditionalCount = READS.contains(name) || name.equals("SCAN") || BLIND_WRITES.contains(name) ? 0 : 1;
             openConditionalCounts.merge(coordinator, conditionalCount, Integer::sum);
@@ -407,8 +401,18 @@ final class MixedWorkload {
                         && failure.getKind()
                                 == (sharesFailure ? RequestException.Kind.NOQUORUM : RequestException.Kind.UNCERTAIN)
                         && mayBeHidden.getAsBoolean()
-                        && nowNanos < earlyReplyLimitNanos;
+                        && nowNanos - startNanos < getEarlyReplyLimitNanos(coordinator, startNanos);
             });
+        }
+
+        /** A call may wait behind a batch at a silent home for half of its timeout, and only then sends its query. */
+        private long getEarlyReplyLimitNanos(SimulatedNode coordinator, long startNanos) {
+            long timeoutNanos = nodes.getSettings()
+                    .protocol()
+                    .replication()
+                    .requestTimeout()
+                    .toNanos();
+            return timeoutNanos / 2 + (workload.hasWaitedForHome(coordinator, key, startNanos) ? timeoutNanos / 16 : 0);
         }
     }
 }

@@ -200,7 +200,8 @@ public final class Workload {
         List<Key> forwardableKeys = switch (kind) {
             case SET, SET_WITH_EXPIRY, SET_NEWER -> List.of();
             case GET, DELETE -> List.of(registerKeys.get(keyIndex));
-            case GET_EVENT, REPORT_LIFECYCLE -> List.of(eventKeys.get(keyIndex));
+            case GET_EVENT -> List.of(eventKeys.get(keyIndex));
+            case REPORT_LIFECYCLE -> List.of(getLifecycleKey(keyIndex, 0), getLifecycleKey(keyIndex, 1));
             case SCAN -> registerKeys;
         };
         trackCall(coordinator, startRequest(coordinator, kind, keyIndex), forwardableKeys, () -> false);
@@ -228,24 +229,36 @@ public final class Workload {
         });
     }
 
+    /** Returns whether {@code coordinator} has waited for a late home of {@code key} since {@code startNanos}. */
+    boolean hasWaitedForHome(SimulatedNode coordinator, Key key, long startNanos) {
+        return forwards.hasResentSince(coordinator, key, startNanos);
+    }
+
     /**
      * Keys are replaced regularly, and some are deleted in advance, so that first reports meet tombstones that are being
      * purged. Event times are multiples of 5 s, so that reports repeat.
      */
     private Call startLifecycleRequest(SimulatedNode coordinator, int keyIndex, long nowMillis) {
         ReportClient reports = client.getReportClient();
-        long generation = scheduler.getTime().toSeconds() / LIFECYCLE_SECONDS;
-        String keyPrefix = "vehicle-" + keyIndex % 4 + "-";
-        Key key = Key.of(keyPrefix + generation);
+        long generation = getLifecycleGeneration();
+        Key key = getLifecycleKey(keyIndex, 0);
         long eventTimeMillis = (nowMillis - random.nextInt(MAX_EVENT_AGE_MILLIS)) / 5000 * 5000;
         long timeToLiveMillis = generation % 3 == 0 ? MAX_TIME_TO_LIVE_MILLIS : 0;
         return switch (random.nextInt(16)) {
-            case 0 -> reports.startDelete(coordinator, Key.of(keyPrefix + (generation + 1)));
+            case 0 -> reports.startDelete(coordinator, getLifecycleKey(keyIndex, 1));
             case 1 -> reports.startDelete(coordinator, key);
             case 2 -> reports.startRestore(coordinator, key, eventTimeMillis);
             case 3, 4, 5, 6, 7, 8 -> reports.startReport(coordinator, key, eventTimeMillis, timeToLiveMillis);
             default -> reports.startGet(coordinator, key);
         };
+    }
+
+    private long getLifecycleGeneration() {
+        return scheduler.getTime().toSeconds() / LIFECYCLE_SECONDS;
+    }
+
+    private Key getLifecycleKey(int keyIndex, int generationOffset) {
+        return Key.of("vehicle-" + keyIndex % 4 + "-" + (getLifecycleGeneration() + generationOffset));
     }
 
     private Call startRequest(SimulatedNode coordinator, RequestKind kind, int keyIndex) {
