@@ -1,6 +1,7 @@
 package dev.tessaline.simulator.schedule;
 
 import dev.tessaline.core.ownership.descriptor.Epoch;
+import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ring.Member;
@@ -268,22 +269,24 @@ final class SimulatedOperator {
     }
 
     /**
-     * A witness that dies during a takeover can leave one rack that votes, and healing needs two. A fence is normally
+     * A witness or a claimant that dies during a takeover can leave one rack that votes, and healing needs two. A fence is normally
      * withdrawn within seconds, so only one that lasts counts.
      */
     private boolean blocksTakeover(SimulatedNode dead) {
         boolean blocking = nodes.getRunningMembers().stream()
                 .filter(node -> node.getRack() != dead.getRack())
                 .anyMatch(node -> !node.getStates()
-                        .findRanges(state -> state.descriptor()
-                                        .getEntry(dead.getRack())
-                                        .owner()
-                                        .equals(dead.getId())
-                                && isInTakeover(state, node.getRack()))
+                        .findRanges(state ->
+                                isOwnerOrClaimant(dead, state.descriptor()) && isInTakeover(state, node.getRack()))
                         .isEmpty());
         int checkCount = blocking ? blockingCheckCounts.getOrDefault(dead, 0) + 1 : 0;
         blockingCheckCounts.put(dead, checkCount);
         return checkCount >= MIN_BLOCKING_CHECK_COUNT;
+    }
+
+    private static boolean isOwnerOrClaimant(SimulatedNode node, RangeDescriptor descriptor) {
+        return descriptor.getEntry(node.getRack()).owner().equals(node.getId())
+                || descriptor.claims().stream().anyMatch(claim -> claim.node().equals(node.getId()));
     }
 
     private static boolean isInTakeover(ReplicaState state, int rack) {

@@ -17,8 +17,8 @@ public enum WaitCause {
     VOTING_WITNESS(true, "the peer has not caught up after its restart"),
     CLAIMANT(
             true,
-            "the peer does not answer for its unfinished takeover; restart it, or if it lost its disk too,"
-                    + " run recover --accept-data-loss"),
+            "the peer does not answer for its unfinished takeover; restart it, or remove it if it is lost;"
+                    + " if the move still waits then, run recover --accept-data-loss"),
     OWNER(true, "the peer does not answer as the voting owner in this rack; restart, replace or remove it"),
     TARGET(true, "the peer should receive the range but does not accept it; restart, replace or remove it"),
     TARGET_DISK(
