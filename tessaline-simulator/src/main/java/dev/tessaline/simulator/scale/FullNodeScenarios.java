@@ -1,50 +1,39 @@
 package dev.tessaline.simulator.scale;
 
 import dev.tessaline.core.node.context.ProtocolSettings;
-import dev.tessaline.core.ring.Member;
-import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.TokenChoices;
 import dev.tessaline.core.ring.TokenMap;
 import dev.tessaline.core.ring.TokenScheme;
-import dev.tessaline.core.store.Key;
-import dev.tessaline.core.store.KeyedValue;
-import dev.tessaline.core.store.Version;
-import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.simulator.client.Workload;
 import dev.tessaline.simulator.client.WorkloadSettings;
 import dev.tessaline.simulator.client.WorkloadSettings.RequestKind;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
-import dev.tessaline.simulator.environment.SimulatedHost;
 import dev.tessaline.simulator.node.ClusterSettings;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Scenarios on complete nodes with the product's settings, under the simulator's safety checkers. */
 final class FullNodeScenarios {
     private static final int RECORDS_PER_NODE = 100;
-    private static final int VALUE_BYTES = 512;
     private static final WorkloadSettings WORKLOAD = new WorkloadSettings(
             2000, Duration.ofMillis(10), List.of(RequestKind.GET, RequestKind.GET, RequestKind.SET));
 
+    private static final Duration RANGE_REQUEST_INTERVAL = Duration.ofMillis(5);
+
     private final SimulatedCluster cluster;
     private final Duration creationTime;
-    private final List<KeyedValue> records = new ArrayList<>();
-
-    FullNodeScenarios(long seed, int nodeCount) {
-        this(seed, nodeCount, TokenScheme.GROUPED);
-    }
+    private final ColdRecords records;
 
     FullNodeScenarios(long seed, int nodeCount, TokenScheme scheme) {
         this.cluster = new SimulatedCluster(seed, createSettings(TokenChoices.MAX_TOKEN_COUNT));
         cluster.initialize(nodeCount, scheme);
         cluster.awaitSettled();
         this.creationTime = cluster.getSimulation().getScheduler().getTime();
-        storeRecords(nodeCount * RECORDS_PER_NODE);
+        this.records = new ColdRecords(cluster.getNodes(), nodeCount * RECORDS_PER_NODE);
     }
 
     static SimulatedCluster createCluster(long seed, int nodeCount, int tokenCount) {
@@ -54,29 +43,11 @@ final class FullNodeScenarios {
     static ClusterSettings createSettings(int tokenCount) {
         ProtocolSettings defaults = ClusterSettings.DEFAULT.protocol();
         ProtocolSettings protocol = new ProtocolSettings(
-                SharedTokenMaps.addTo(defaults.membership()),
+                SharedViews.addTo(defaults.membership()),
                 defaults.ownership(),
                 defaults.replication(),
                 defaults.repair());
         return ClusterSettings.DEFAULT.withTokenCount(tokenCount).withProtocol(protocol);
-    }
-
-    /** Puts records directly on their replicas' disks, so that moves have something to stream. */
-    private void storeRecords(int recordCount) {
-        Map<NodeId, SimulatedNode> nodesById =
-                listNodes().stream().collect(Collectors.toMap(SimulatedNode::getId, node -> node));
-        TokenMap map = getTokenMap();
-        VersionedValue value = new VersionedValue(
-                new Version(SimulatedHost.START_WALL_TIME_MICROS, 1), new byte[VALUE_BYTES], VersionedValue.NO_EXPIRY);
-        for (int index = 0; index < recordCount; index++) {
-            KeyedValue record = new KeyedValue(Key.of("cold-" + index), value);
-            records.add(record);
-            for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
-                Objects.requireNonNull(nodesById.get(map.getTarget(record.key().getToken(), rack)))
-                        .getDisk()
-                        .mergeRecord(record);
-            }
-        }
     }
 
     List<Measurement> runIdle() {
@@ -118,6 +89,7 @@ final class FullNodeScenarios {
         return List.of(
                 measureCounter("down_verdicts", 0),
                 measureCounter("ownership_events", 0),
+                measureCounter("healing_started", 0),
                 measureCounter("streaming_sent_bytes", 0));
     }
 
@@ -125,18 +97,34 @@ final class FullNodeScenarios {
         TokenMap oldMap = getTokenMap();
         List<SimulatedNode> leavers = listNodes().reversed().subList(0, leaveCount);
         Workload workload = cluster.startWorkload(WORKLOAD);
+        RangeWorkload rangeWorkload = new RangeWorkload(cluster, RANGE_REQUEST_INTERVAL);
         Duration moveTime = measureSettling(() -> {
-            for (int index = 0; index < joinCount; index++) {
-                cluster.join(cluster.getNodes().createName(index % joinRackCount));
-            }
+            List<SimulatedNode> joiners = IntStream.range(0, joinCount)
+                    .mapToObj(index -> cluster.join(cluster.getNodes().createName(index % joinRackCount)))
+                    .toList();
+            leavers.forEach(rangeWorkload::addKeysOf);
+            rangeWorkload.start();
             leavers.forEach(node -> cluster.leave(node.getName()));
+            cluster.runUntil("the joiners are members", () -> joiners.stream().allMatch(SimulatedNode::isMember));
+            joiners.forEach(rangeWorkload::addKeysOf);
         });
-        finishWorkload(workload);
+        workload.stop();
+        rangeWorkload.stop();
+        rangeWorkload.readAllKeys();
+        cluster.getClient().finishHistories();
         return List.of(
                 Measurement.ofSeconds("settled", moveTime, Measurement.NO_LIMIT),
-                new Measurement("failed_requests", (double) workload.getFailureCount(), 0),
                 new Measurement(
-                        "streamed_over_moved", sumCounter("streaming_sent_bytes") / countMovedBytes(oldMap), 1.2),
+                        "requests",
+                        (double) (workload.getSuccessCount() + rangeWorkload.getSuccessCount()),
+                        Measurement.NO_LIMIT),
+                new Measurement(
+                        "failed_requests", (double) (workload.getFailureCount() + rangeWorkload.getFailureCount()), 0),
+                records.measureMissingCopies(),
+                new Measurement(
+                        "streamed_over_moved",
+                        sumCounter("streaming_sent_bytes") / records.countMovedBytes(oldMap),
+                        1.2),
                 measureCounter("down_verdicts", 0));
     }
 
@@ -151,9 +139,55 @@ final class FullNodeScenarios {
                 measureCounter("streaming_sent_bytes", 0));
     }
 
-    private void finishWorkload(Workload workload) {
+    /** Separates random halves under load, starts two joins and a leave in each, and times P5 after the heal. */
+    List<Measurement> runHalvesPartition(Duration duration) {
+        List<SimulatedNode> shuffled = new ArrayList<>(listNodes());
+        Collections.shuffle(shuffled, cluster.getSimulation().createRandom());
+        List<SimulatedNode> side = new ArrayList<>(shuffled.subList(0, shuffled.size() / 2));
+        List<SimulatedNode> otherSide = shuffled.subList(side.size(), shuffled.size());
+        List<SimulatedNode> leavers = List.of(side.getFirst(), otherSide.getFirst());
+        RangeWorkload rangeWorkload = new RangeWorkload(cluster, RANGE_REQUEST_INTERVAL);
+        leavers.forEach(rangeWorkload::addKeysOf);
+        rangeWorkload.start();
+        Workload workload = cluster.startWorkload(WORKLOAD);
+        side.addAll(startJoins(side.getLast()));
+        startJoins(otherSide.getLast());
+        cluster.getNetwork().partition(side.stream().map(SimulatedNode::getHost).toList());
+        leavers.forEach(node -> cluster.leave(node.getName()));
+        cluster.runFor(duration);
+
+        long mapCount = countTokenMaps();
+        cluster.getNetwork().heal();
+        Duration agreementTime =
+                cluster.getSimulation().runUntil("one token map", Duration.ofMinutes(2), () -> countTokenMaps() == 1);
+        Duration settleTime = agreementTime.plus(measureSettling(() -> {}));
         workload.stop();
+        rangeWorkload.stop();
+        rangeWorkload.readAllKeys();
         cluster.getClient().finishHistories();
+        return List.of(
+                new Measurement("token_maps_before_heal", (double) mapCount, Measurement.NO_LIMIT),
+                Measurement.ofSeconds("agreement", agreementTime, 30),
+                Measurement.ofSeconds("settled", settleTime, Measurement.NO_LIMIT),
+                records.measureMissingCopies(),
+                measureCounter("healing_started", 0));
+    }
+
+    private List<SimulatedNode> startJoins(SimulatedNode seed) {
+        List<SimulatedNode> joiners = new ArrayList<>();
+        for (int rack = 0; rack < 2; rack++) {
+            joiners.add(cluster.getNodes().addNode(cluster.getNodes().createName(rack)));
+            joiners.getLast().setSeeds(List.of(seed));
+            joiners.getLast().start();
+        }
+        return joiners;
+    }
+
+    private long countTokenMaps() {
+        return listNodes().stream()
+                .mapToLong(node -> node.getView().getTokenMap().getDigest())
+                .distinct()
+                .count();
     }
 
     private Duration measureSettling(Runnable disturbance) {
@@ -161,19 +195,6 @@ final class FullNodeScenarios {
         disturbance.run();
         cluster.awaitSettled();
         return cluster.getSimulation().getScheduler().getTime().minus(startTime);
-    }
-
-    private double countMovedBytes(TokenMap oldMap) {
-        TokenMap newMap = getTokenMap();
-        double movedBytes = 0;
-        for (KeyedValue record : records) {
-            long token = record.key().getToken();
-            for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
-                movedBytes +=
-                        oldMap.getTarget(token, rack).equals(newMap.getTarget(token, rack)) ? 0 : record.getSizeBytes();
-            }
-        }
-        return movedBytes;
     }
 
     private Measurement measureCounter(String name, double limit) {

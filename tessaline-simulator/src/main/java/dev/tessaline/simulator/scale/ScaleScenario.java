@@ -8,7 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** The scenarios that {@link ScaleCommand} can run. FULL_* and FIVE_YEARS run complete nodes, not membership alone. */
+/** The scenarios that {@link ScaleCommand} can run. FULL_*, YEAR and FIVE_YEARS run complete nodes, not membership alone. */
 enum ScaleScenario {
     QUIET,
     STATE_CHANGE,
@@ -37,6 +37,8 @@ enum ScaleScenario {
     FULL_JOIN_50_LEAVE_20,
     FULL_JOIN_10_IN_ONE_RACK,
     FULL_RACK_RESTART,
+    FULL_HALVES_PARTITION,
+    YEAR,
     FIVE_YEARS,
     GROUPS,
 
@@ -51,7 +53,12 @@ enum ScaleScenario {
     private static final Duration LONG_PARTITION = Duration.ofMinutes(5);
 
     List<Measurement> run(long seed, int nodeCount) {
+        return run(seed, nodeCount, ScaleOptions.DEFAULT);
+    }
+
+    List<Measurement> run(long seed, int nodeCount, ScaleOptions options) {
         Supplier<MembershipCluster> cluster = () -> new MembershipCluster(seed, nodeCount);
+        Supplier<FullNodeScenarios> fullNodes = () -> new FullNodeScenarios(seed, nodeCount, options.scheme());
         return switch (this) {
             case QUIET -> GossipScenarios.runQuiet(cluster.get());
             case STATE_CHANGE -> GossipScenarios.runStateChange(cluster.get());
@@ -77,15 +84,15 @@ enum ScaleScenario {
             case LONG_HALVES_PARTITION -> PartitionScenarios.runPartition(cluster.get(), Shape.HALVES, LONG_PARTITION);
             case LONG_ONE_WAY_PARTITION ->
                 PartitionScenarios.runPartition(cluster.get(), Shape.ONE_WAY, LONG_PARTITION);
-            case FULL_IDLE -> new FullNodeScenarios(seed, nodeCount).runIdle();
-            case FULL_MONITORING -> new FullNodeScenarios(seed, nodeCount).runMonitoring();
-            case FULL_PAUSES -> new FullNodeScenarios(seed, nodeCount).runPauses();
-            case FULL_JOIN_5_LEAVE_2 ->
-                new FullNodeScenarios(seed, nodeCount).runJoinsAndLeaves(5, 2, Member.RACK_COUNT);
-            case FULL_JOIN_50_LEAVE_20 ->
-                new FullNodeScenarios(seed, nodeCount).runJoinsAndLeaves(50, 20, Member.RACK_COUNT);
-            case FULL_JOIN_10_IN_ONE_RACK -> new FullNodeScenarios(seed, nodeCount).runJoinsAndLeaves(10, 0, 1);
-            case FULL_RACK_RESTART -> new FullNodeScenarios(seed, nodeCount).runRackRestart();
+            case FULL_IDLE -> fullNodes.get().runIdle();
+            case FULL_MONITORING -> fullNodes.get().runMonitoring();
+            case FULL_PAUSES -> fullNodes.get().runPauses();
+            case FULL_JOIN_5_LEAVE_2 -> fullNodes.get().runJoinsAndLeaves(5, 2, Member.RACK_COUNT);
+            case FULL_JOIN_50_LEAVE_20 -> fullNodes.get().runJoinsAndLeaves(50, 20, Member.RACK_COUNT);
+            case FULL_JOIN_10_IN_ONE_RACK -> fullNodes.get().runJoinsAndLeaves(10, 0, 1);
+            case FULL_RACK_RESTART -> fullNodes.get().runRackRestart();
+            case FULL_HALVES_PARTITION -> fullNodes.get().runHalvesPartition(SHORT_PARTITION);
+            case YEAR -> new YearScenario(seed, nodeCount, options).run();
             case FIVE_YEARS -> new FiveYearScenario(seed, nodeCount).run();
             case GROUPS -> TokenPlacementScenario.runGrouped(seed, nodeCount);
             case GROUPS_JOIN_50_LEAVE_20 -> new GroupChurnScenario(seed, nodeCount).runJoinsAndLeaves(50, 20);

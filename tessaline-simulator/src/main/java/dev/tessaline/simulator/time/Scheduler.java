@@ -2,8 +2,10 @@ package dev.tessaline.simulator.time;
 
 import dev.tessaline.core.runtime.Cancellable;
 import java.time.Duration;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,24 @@ public final class Scheduler {
 
     public void runFor(Duration duration) {
         runUntil(() -> false, duration);
+    }
+
+    /**
+     * Advances the time by {@code duration} without running an event. An event that was due within {@code horizon}, such as
+     * a delivery, a timeout or a periodic round, keeps its remaining delay. A later one keeps its time, or runs {@code
+     * horizon} after the skip if that is later. So no event runs early, and all keep their order.
+     */
+    public void skipTime(Duration duration, Duration horizon) {
+        long endNanos = nowNanos + duration.toNanos();
+        List<Event> pendingEvents =
+                Stream.generate(events::poll).limit(events.size()).toList();
+        for (Event event : pendingEvents) {
+            event.timeNanos =
+                    Math.max(event.timeNanos, endNanos + Math.min(event.timeNanos - nowNanos, horizon.toNanos()));
+            event.sequence = nextSequence++;
+            events.add(event);
+        }
+        nowNanos = endNanos;
     }
 
     /** Runs until {@code condition}, which is evaluated after every event, holds. Returns false on timeout. */
@@ -76,8 +96,8 @@ public final class Scheduler {
     }
 
     private static final class Event implements Comparable<Event>, Cancellable {
-        private final long timeNanos;
-        private final long sequence;
+        private long timeNanos;
+        private long sequence;
         private @Nullable Runnable task;
 
         Event(long timeNanos, long sequence, Runnable task) {
