@@ -10,6 +10,7 @@ import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.simulator.environment.SimulatedHost;
 import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +23,9 @@ final class ColdRecords {
     private static final VersionedValue VALUE = new VersionedValue(
             new Version(SimulatedHost.START_WALL_TIME_MICROS, 1), new byte[512], VersionedValue.NO_EXPIRY);
 
+    /** The first repair of a new node streams all records that appear at its peer after it has found its own copy empty. */
+    private static final Duration FIRST_REPAIR_TIME = Duration.ofSeconds(5);
+
     private final NodeRegistry nodes;
     private final List<KeyedValue> records;
 
@@ -31,6 +35,7 @@ final class ColdRecords {
         this.records = IntStream.range(0, recordCount)
                 .mapToObj(index -> new KeyedValue(Key.of("cold-" + index), VALUE))
                 .toList();
+        nodes.getSimulation().runFor(FIRST_REPAIR_TIME);
         forEachCopy((record, target) -> target.getDisk().mergeRecord(record));
     }
 
