@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -59,11 +60,20 @@ final class ConsentClient {
                                 ? findFullReceiver(subject.rack(), members, replies)
                                 : findLocalShortage(ranges, replies)),
                 onConsent,
-                onRefusal);
+                (refusal, _) -> onRefusal.accept(refusal));
     }
 
     /** Runs {@code onConsent} if every range has a voting owner in each rack that consents to the removal of {@code subject}. */
     void requestRemovalConsent(Member subject, Runnable onConsent, Consumer<String> onRefusal) {
+        pollForRemoval(subject, -1, onConsent, onRefusal);
+    }
+
+    /**
+     * Connecting to every member of a large cluster can outlast a poll, and the connections close as idle before the next
+     * check. So a poll that lacks replies is repeated at once, while it gets more than {@code previousReplyCount}.
+     */
+    private void pollForRemoval(
+            Member subject, int previousReplyCount, Runnable onConsent, Consumer<String> onRefusal) {
         List<Integer> racks = IntStream.range(0, Member.RACK_COUNT).boxed().toList();
         List<Member> members = context.membership().getMembers().stream()
                 .filter(member -> member.isActive() && context.membership().isUp(member.id()))
@@ -73,21 +83,30 @@ final class ConsentClient {
                 new ConsentServer.Request(subject.id(), ConsentServer.Action.REMOVE),
                 replies -> findRefusal(racks, members, RangeSet.ALL, replies),
                 onConsent,
-                onRefusal);
+                (refusal, replyCount) -> {
+                    if (replyCount > previousReplyCount && replyCount < members.size()) {
+                        pollForRemoval(subject, replyCount, onConsent, onRefusal);
+                    } else {
+                        onRefusal.accept(refusal);
+                    }
+                });
     }
 
+    /** {@code onRefusal} receives the cause and the number of replies. */
     private void pollMembers(
             List<Member> members,
             ConsentServer.Request request,
             Function<Map<NodeId, ConsentServer.Reply>, Optional<String>> refusalFinder,
             Runnable onConsent,
-            Consumer<String> onRefusal) {
+            ObjIntConsumer<String> onRefusal) {
         long startNanos = context.getTimeNanos();
         poll.collectReplies(members, request, replies -> {
             if (context.getTimeNanos() - startNanos > 2 * POLL_TIMEOUT.toNanos()) {
-                onRefusal.accept("the replies are outdated");
+                onRefusal.accept("the replies are outdated", replies.size());
             } else {
-                refusalFinder.apply(replies).ifPresentOrElse(onRefusal, onConsent);
+                refusalFinder
+                        .apply(replies)
+                        .ifPresentOrElse(refusal -> onRefusal.accept(refusal, replies.size()), onConsent);
             }
         });
     }

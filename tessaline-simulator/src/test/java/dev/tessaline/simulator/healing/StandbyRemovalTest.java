@@ -11,8 +11,13 @@ import dev.tessaline.core.node.context.NodeListener.StopReason;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.simulator.environment.NetworkRule;
+import dev.tessaline.simulator.environment.SimulatedHost;
 import dev.tessaline.simulator.node.SimulatedNode;
+import dev.tessaline.simulator.time.Scheduler;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class StandbyRemovalTest {
     private static final Duration REMOVAL_DELAY = Duration.ofSeconds(100);
+    private static final int CONSENT_REQUEST_TYPE = 175;
 
     private final HealingScenario scenario =
             new HealingScenario(3, TokenScheme.GROUPED, new HealingSettings(DELAY, STOP_DELAY, REMOVAL_DELAY, 2, 3));
@@ -55,6 +61,33 @@ class StandbyRemovalTest {
         scenario.assertNothingMoves(REMOVAL_DELAY);
         assertThat(getState(scenario.ownerC, spare)).isEqualTo(NodeState.SPARE);
         awaitRemoval(spare);
+    }
+
+    /** A thousand TLS handshakes outlast a poll, and their connections close as idle before the next check. */
+    @Test
+    void deadSpareIsRemovedAlthoughEachCheckFindsTheConnectionsClosed() {
+        Duration removalDelay = Duration.ofSeconds(1000);
+        Duration idleTimeout = Duration.ofSeconds(5);
+        HealingScenario slowScenario =
+                new HealingScenario(3, TokenScheme.GROUPED, new HealingSettings(DELAY, STOP_DELAY, removalDelay, 2, 3));
+        SimulatedNode deadSpare = slowScenario.addSpare(0);
+        Scheduler scheduler = slowScenario.cluster.getSimulation().getScheduler();
+        Map<List<SimulatedHost>, Duration> closeTimes = new HashMap<>();
+        slowScenario.cluster.getNetwork().drop(packet -> {
+            if (packet.type() != CONSENT_REQUEST_TYPE || packet.isReply()) {
+                return false;
+            }
+            Duration closeTime = closeTimes.put(
+                    List.of(packet.source(), packet.destination()),
+                    scheduler.getTime().plus(idleTimeout));
+            return closeTime == null || closeTime.compareTo(scheduler.getTime()) < 0;
+        });
+
+        deadSpare.retire();
+        slowScenario.cluster.runFor(removalDelay.plusSeconds(60));
+
+        assertThat(closeTimes).isNotEmpty();
+        assertThat(getState(slowScenario.ownerC, deadSpare)).isEqualTo(NodeState.REMOVED);
     }
 
     @Test
