@@ -84,6 +84,29 @@ class ProposalRetryTest extends ProposalFixture {
         assertThat(readValue()).isEqualTo(Integer.toString(ChangeHistory.CAPACITY + 2));
     }
 
+    /** Yielding to other coordinators can delay the loser as long as the dropped queries do here. */
+    @Test
+    @ExpectedToFail(
+            value = "A SET is blind again once the lead of the last ballot has passed, and erases the history",
+            withExceptions = AssertionError.class)
+    void aDeleteThatLostARaceGetsItsResultAfterALaterSet() {
+        NetworkRule accepts = holdRecords(proposer, second, third);
+        var outcome = proposer.delete(KEY).handle((_, failure) -> failure == null ? "OK" : failure.getMessage());
+        runFor(10);
+        NetworkRule polls = network.drop(
+                packet -> packet.type() == QUERY_TYPE && packet.source().equals(proposer.host));
+        dropQueries(rival, third);
+        holdPrepares(rival, third);
+        cluster.awaitResult(startIncrement(rival));
+        runFor(100);
+        cluster.awaitResult(reader.set(KEY, "blind"));
+
+        accepts.release();
+        polls.remove();
+
+        assertThat(cluster.awaitResult(outcome)).isEqualTo("OK");
+    }
+
     @Test
     void aQuietKeyKeepsOnlyItsLastChange() {
         for (var node : List.of(proposer, rival, reader)) {
