@@ -16,8 +16,9 @@ record ResourceUse(
         Map<String, Long> streamedBytes = new HashMap<>();
         for (NodeProcess node : testbed.getCluster().getNodes()) {
             cpuNanos.put(node.getName(), node.getCpuNanos());
-            streamedBytes.put(
-                    node.getName(), (long) NodeHttp.fetchMetric(node.getAddress(), "streaming_received_bytes_total"));
+            double recordBytes = NodeHttp.fetchMetric(node.getAddress(), "streaming_received_bytes_total");
+            double fileBytes = NodeHttp.fetchMetric(node.getAddress(), "streaming_received_file_bytes_total");
+            streamedBytes.put(node.getName(), (long) (recordBytes + fileBytes));
         }
         return new ResourceUse(
                 System.nanoTime(),

@@ -8,6 +8,7 @@ import dev.tessaline.core.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -23,6 +24,12 @@ public final class RecentActivity {
 
     /** Fewer syncs do not show what is typical. */
     private static final int MIN_SYNC_COUNT = 3;
+
+    private static final List<String> STREAMED_BYTES_METRICS = List.of(
+            "streaming_sent_bytes",
+            "streaming_sent_file_bytes",
+            "streaming_received_bytes",
+            "streaming_received_file_bytes");
 
     private final PrometheusMetrics metrics;
     private final Clock clock;
@@ -65,8 +72,10 @@ public final class RecentActivity {
         return requestCount;
     }
 
+    /** Returns the bytes of records and of files that this process has sent and received in transfers. */
     public long readStreamedBytes() {
-        return (long) (metrics.readValue("streaming_sent_bytes") + metrics.readValue("streaming_received_bytes"));
+        return (long)
+                STREAMED_BYTES_METRICS.stream().mapToDouble(metrics::readValue).sum();
     }
 
     private void addMeasures(LocalHealth health) {
