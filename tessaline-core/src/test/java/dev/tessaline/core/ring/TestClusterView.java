@@ -46,6 +46,10 @@ public final class TestClusterView implements ClusterView, SlotReports {
         downNodes.add(members.get(memberIndex).id());
     }
 
+    public void markUp(int memberIndex) {
+        downNodes.remove(members.get(memberIndex).id());
+    }
+
     public void announceStop(int memberIndex) {
         markDown(memberIndex);
         stoppedNodes.add(members.get(memberIndex).id());

@@ -19,8 +19,13 @@ final class KnownOutages {
     private final Map<Phase, Outage> outages = new HashMap<>();
     private long lastExpiryNanos;
 
-    /** The queries or the stores of some owners. */
-    record Phase(boolean store, List<NodeId> owners) {}
+    /**
+     * The queries or the stores of some owners.
+     *
+     * @param downReceivers the pending receivers that are DOWN. Their ranges can lack a quorum while the other ranges of the same
+     *     owners have one.
+     */
+    record Phase(boolean store, List<NodeId> owners, List<NodeId> downReceivers) {}
 
     /** {@code timeoutNanos} is the time of the last round that has waited until its deadline. */
     record Outage(long timeoutNanos, long expiryNanos) {}

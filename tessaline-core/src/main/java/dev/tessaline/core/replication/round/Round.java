@@ -138,7 +138,7 @@ public abstract class Round {
 
     protected final void finishWithQuorum() {
         table.recordQuorum(table.getTimeNanos() - startNanos);
-        table.recordAvailableOwners(request);
+        table.recordAvailableOwners(request, replies);
         end(request.getKind() == RequestKind.STORE);
         if (widened) {
             router.recordOwners(request.getToken(), replies.getMergedDescriptor());
@@ -206,7 +206,7 @@ public abstract class Round {
             peerTimeMillis = Math.max(peerTimeMillis, reply.getTimeMillis());
         }
         if (request.getKind() == RequestKind.SCAN && updated.getQueryQuorum() != null) {
-            table.recordAvailableOwners(request);
+            table.recordAvailableOwners(request, replies);
         }
         if (evaluateReplies(updated)) {
             return;
@@ -227,7 +227,7 @@ public abstract class Round {
                 && nowNanos - startNanos >= MIN_SILENCE_NANOS) {
             table.recordUnavailableOwners(request, startNanos, replies);
             if (nowNanos - deadlineNanos >= 0) {
-                table.recordOutage(request, nowNanos);
+                table.recordOutage(request, replies, nowNanos);
             }
         }
         if (nowNanos - deadlineNanos >= 0) {
@@ -272,7 +272,7 @@ public abstract class Round {
 
     /** Ends the round if its owners have a known outage, and every node that may still answer has done so. */
     private boolean tryEndInOutage() {
-        KnownOutages.Outage outage = request.getKind() == RequestKind.SCAN ? null : table.findOutage(request);
+        KnownOutages.Outage outage = request.getKind() == RequestKind.SCAN ? null : table.findOutage(request, replies);
         if (outage == null || !awaitsOnlyFailedNodes(outage)) {
             return false;
         }
@@ -285,7 +285,7 @@ public abstract class Round {
         }
         // Without an owner's descriptor, only a full round can show that the range has other owners by now.
         if (replies.hasOwnerReply()) {
-            table.recordOutage(request, outage.timeoutNanos());
+            table.recordOutage(request, replies, outage.timeoutNanos());
         }
         table.recordTimeout(table.getTimeNanos() - startNanos);
         finish();

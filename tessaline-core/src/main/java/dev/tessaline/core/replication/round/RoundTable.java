@@ -5,6 +5,7 @@ import dev.tessaline.core.messaging.Message;
 import dev.tessaline.core.messaging.MessageDispatcher;
 import dev.tessaline.core.messaging.Sender;
 import dev.tessaline.core.messaging.Transport;
+import dev.tessaline.core.ownership.descriptor.ProcessRef;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.replication.context.ReplicationContext;
 import dev.tessaline.core.replication.context.RequestHealth;
@@ -212,21 +213,27 @@ public final class RoundTable {
     }
 
     /** See {@link KnownOutages}. */
-    KnownOutages.@Nullable Outage findOutage(ReplicaRequest request) {
-        return outages.isActive(getTimeNanos()) ? outages.findOutage(getPhase(request), getTimeNanos()) : null;
+    KnownOutages.@Nullable Outage findOutage(ReplicaRequest request, ReplySet replies) {
+        return outages.isActive(getTimeNanos()) ? outages.findOutage(getPhase(request, replies), getTimeNanos()) : null;
     }
 
-    void recordOutage(ReplicaRequest request, long timeoutNanos) {
-        outages.recordOutage(getPhase(request), timeoutNanos, getTimeNanos());
+    void recordOutage(ReplicaRequest request, ReplySet replies, long timeoutNanos) {
+        outages.recordOutage(getPhase(request, replies), timeoutNanos, getTimeNanos());
     }
 
-    private KnownOutages.Phase getPhase(ReplicaRequest request) {
-        return new KnownOutages.Phase(request.getKind() == RequestKind.STORE, listOwners(request.getToken()));
+    private KnownOutages.Phase getPhase(ReplicaRequest request, ReplySet replies) {
+        List<NodeId> downReceivers = replies.getMergedDescriptor().entries().stream()
+                .<ProcessRef>flatMap(entry -> Stream.ofNullable(entry.pending()))
+                .map(ProcessRef::node)
+                .filter(receiver -> !context.cluster().isUp(receiver))
+                .toList();
+        return new KnownOutages.Phase(
+                request.getKind() == RequestKind.STORE, listOwners(request.getToken()), downReceivers);
     }
 
-    void recordAvailableOwners(ReplicaRequest request) {
+    void recordAvailableOwners(ReplicaRequest request, ReplySet replies) {
         if (outages.isActive(getTimeNanos())) {
-            outages.removeOutage(getPhase(request));
+            outages.removeOutage(getPhase(request, replies));
         }
         if (timeouts.isActive(getTimeNanos())) {
             timeouts.recordQuorum(request.getKind() == RequestKind.STORE, listOwners(request.getToken()));
