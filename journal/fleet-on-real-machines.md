@@ -90,6 +90,51 @@ Two questions need separate machines:
 
 The smallest cluster for them has two replica groups, one spare, five joiners and one application host per rack.
 
+It ran once, on commit e233145d and 15 virtual machines of 4 vCPUs, with a round trip of 2 ms through a user-space tunnel. Each of the six first nodes had `--memory 2g` and 4.2 GB of values, which were 1.5 GB of files.
+Each application host ran two proxies and one generator, with `--routing plain --keys 200000 --cold-keys 160000 --mget-fraction 0.2 --rate 22500`. The total stayed 67,500/s when the cluster grew to nine nodes.
+
+### The week
+
+No request of 46.9 M failed, and the only commands were the two `leave`s. The table has the highest p99 of any 10 s.
+
+| Event | Seconds | On two copies | All hosts | The host with under 20% of steal time |
+|---|---|---|---|---|
+| Steady | 69 | | 60 ms | 19 ms |
+| A machine, which is also a seed, is destroyed | 307 | Half of the keys | 24 ms | 20 ms |
+| The spare clones it | 31 | Half of the keys | 24 ms | 21 ms |
+| A rack loses power silently | 61 | All keys | 77 ms | 31 ms |
+| Its nodes start without their restart proofs, and catch up | 22 | All keys | 70 ms | 18 ms |
+| Five join and two leave | 83 | | 166 ms | 26 ms |
+
+The high figures follow the steal time of the application hosts. One had 51-67% from the middle of the rack's outage to the end of the week, and the second had 25-48% for 15 s of the moves. The third used the same nodes at the same time.
+Leaves and joins took the same 60-80 s for 0.9-1.5 GB each, which is 12-20 MB/s. We did not check the likely cause, that the pacing yields when p99 is above its objective of 10 ms even without a move.
+
+### Power losses
+
+The same generators and `bench audit --host` then ran through seven losses. A control file that was written without a sync had 5 MB before the last one and none afterwards. The restart proofs were deleted at each start.
+The generator overwrites every key within 27 s, which would hide a lost write. So a driver around `LoadGenerator` stopped the load at each loss of all nodes, and read every hot key before it resumed.
+
+| Loss | When | Failed requests | All keys available after |
+|---|---|---|---|
+| The receiver | With 0.2 of 1.2 GB cloned | 0 | |
+| All nodes | With 0.55 GB cloned | All | 41 s, with `confirm-disk --all` as [documented](../docs/operations.md) |
+| All nodes | About 1 s after the rebuild | All | 12 s |
+| The joiner's rack | During its imports | 659 | 5 s |
+| All nodes | During its imports | All | 12 s |
+| All nodes | About 1 s after the join | All | 15 s |
+| All nodes | About 2 s after a leave | All | 10 s |
+
+Neither checker found a violation, in 73.6 M requests and in 2.5 M calls with conditional writes. Majority reads can hide the loss of one copy, so the nodes were then killed and listed with `inspect`:
+the three replicas of each group had the same versions of all 1,080,000 vehicle keys, and of the audit's values without an expiry. Outside the outages, 31 of the audit's calls ended `UNCERTAIN` early, all conditional writes on contended keys.
+
+These losses drop only what the page cache holds. They tear no block, keep direct writes, and let any sync save all earlier renames, so they cannot show a missing sync of a directory.
+
+### What it found
+
+- The loss of the joiner's rack failed 0.2% of the requests, as the known issue says, but delayed all others by seconds. See [known-outages.md](known-outages.md#both-nodes-of-a-handoff).
+- The progress of a move counted only streamed records, so a leave of 1.5 GB showed 0.2 GB. The dashboard had the same gap. Both now count files too.
+- Not changed: `status` showed `MOVE_BLOCKED` for 2 s as the spare began, and `NODE_DOWN` advises `--replace` although a spare will act.
+
 ## The published run of 0.5.0
 
 Each node had a virtual machine of 8 vCPUs and `--memory 8g`; with the joiners that is 496 cores. 32 generators sent

@@ -121,6 +121,9 @@ The audit still does not pass on three vCPUs, which are saturated: nodes logged 
 
 Most of these calls were on keys that also get reports, which are not forwarded. The next step is a full run with a CPU per node, to separate that contention from the lack of CPU time.
 
+That run passed, on commit 7bbf5808 with twelve shared vCPUs and tmpfs, and with no change to forwarding or the audit. All 7,443,117 calls had a legal order. At the intact nodes 96 lost a race, and no other call failed.
+So the earlier failures probably came from the lack of CPU time. Each spare cloned its data, and there were three copies 23-76 s after each death.
+
 ## The rules of 0.7.0
 
 A key completes one proposal at a time. So a coordinator that has lost a race, or finds another's ballot ahead of

@@ -29,6 +29,20 @@ So recovery needs no timer: the first request that can succeed does. A node that
 
 A round that no owner answers cannot learn that the range has moved. It does not renew the state, so one round per minute then searches in full.
 
+## Both nodes of a handoff
+
+A rack that fails during a move takes both nodes of each handoff, so the pending ranges refuse writes. The other ranges of the same owners still have a quorum, and each of those quorums ended the state.
+Every write to a pending range therefore waited for its timeout, for as long as the rack was down. A [power loss on separate machines](fleet-on-real-machines.md#power-losses) showed it.
+
+The state now also names the pending receivers that are DOWN, from the round's replies. Naming all receivers would let it outlast the outage, and fail a write that should await a short refusal.
+
+Three nodes and a joiner ran on one machine, with 3,000 requests/s through two proxies. The joiner and its source were killed for 25 s; one run each.
+
+| | Failed requests | Median of all requests | p99 |
+|---|---|---|---|
+| Before | 683 | 1.5-1.7 s throughout | 1.8 s |
+| Now | 694 | 1.2-1.7 s for 4 s, until the verdict; then 1 ms | Then 4-25 ms |
+
 ## Limits
 
 - The first request of each data loop still waits. So do those in the 4 s before the verdict, and those for a node that is UP but silent.
