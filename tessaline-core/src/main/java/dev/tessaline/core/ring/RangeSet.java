@@ -69,6 +69,9 @@ public final class RangeSet implements Encodable {
     }
 
     public RangeSet union(RangeSet other) {
+        if (isEmpty() || other.isEmpty()) {
+            return isEmpty() ? other : this;
+        }
         List<TokenRange> combined = new ArrayList<>(ranges);
         combined.addAll(other.ranges);
         return of(combined);
@@ -104,7 +107,7 @@ public final class RangeSet implements Encodable {
     }
 
     public RangeSet subtract(RangeSet other) {
-        return intersect(other.complement());
+        return isEmpty() || other.isEmpty() ? this : intersect(other.complement());
     }
 
     public RangeSet complement() {

@@ -17,7 +17,6 @@ import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.node.status.ClusterStatus.MemberReport;
 import dev.tessaline.core.node.status.ClusterStatus.MemberStatus;
 import dev.tessaline.core.node.status.Load;
-import dev.tessaline.core.node.status.ReplicaFault;
 import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ownership.status.MoveStatus;
 import dev.tessaline.core.ownership.status.OwnershipStatus;
@@ -128,12 +127,12 @@ final class StatusCollector {
         pollMembers(replies -> verifyReplicas(
                 replies,
                 requests,
-                faults -> collectProxies(replies, proxies -> {
+                availability -> collectProxies(replies, proxies -> {
                     Duration spacing = SPACING_PER_MEMBER
                             .multipliedBy(replies.members.size())
                             .plus(SPACING_PER_UNSETTLED_MEMBER.multipliedBy(replies.details.size()));
                     context.getLoop().schedule(spacing, () -> serveWaitingCallers(cluster));
-                    ClusterStatus status = createStatus(cluster, replies, faults, proxies);
+                    ClusterStatus status = createStatus(cluster, replies, availability, proxies);
                     Load load = Load.ofCluster(status);
                     polledKeyCount = load == null ? HealthRequest.UNKNOWN_COUNT : load.estimatedKeys();
                     lastPollNanos = context.getTimeNanos();
@@ -161,13 +160,13 @@ final class StatusCollector {
                 lists -> onComplete.accept(ProxyMessages.ProxyList.mergeLists(lists.values())));
     }
 
-    private void verifyReplicas(Replies replies, List<List<String>> requests, Consumer<List<ReplicaFault>> onComplete) {
+    private void verifyReplicas(Replies replies, List<List<String>> requests, Consumer<Availability> onComplete) {
         Set<String> stoppedNames = requests.stream().flatMap(List::stream).collect(Collectors.toSet());
         Function<NodeId, HealthReport> reports = id -> {
             HealthReply reply = replies.summaries.get(id);
             return reply == null ? HealthReport.EMPTY : reply.health();
         };
-        Availability availability = createAvailability(replies, List.of());
+        Availability availability = createAvailability(replies);
         RangeSet ranges = availability.findRangesAtRisk(replies.members.stream()
                 .filter(member ->
                         stoppedNames.contains(member.name()) || verifier.hasSymptom(reports.apply(member.id())))
@@ -177,7 +176,7 @@ final class StatusCollector {
         plan.addReplicas(ranges);
         requests.forEach(names -> plan.addCoordinators(Set.copyOf(names), replies.summaries.keySet()));
         Lane lane = services.getPeers().hasRefutedVerdict() ? Lane.CONTROL : Lane.DATAGRAM;
-        verifier.findFaults(plan, lane, onComplete);
+        verifier.findFaults(plan, lane, faults -> onComplete.accept(availability.withFaults(faults)));
     }
 
     private void pollMembers(Consumer<Replies> onComplete) {
@@ -278,8 +277,7 @@ final class StatusCollector {
     }
 
     private ClusterStatus createStatus(
-            ClusterIdentity cluster, Replies replies, List<ReplicaFault> faults, List<ProxyReport> proxies) {
-        Availability availability = createAvailability(replies, faults);
+            ClusterIdentity cluster, Replies replies, Availability availability, List<ProxyReport> proxies) {
         List<MemberStatus> nodes = replies.members.stream()
                 .map(member -> createMemberStatus(cluster, replies, member))
                 .toList();
@@ -300,7 +298,7 @@ final class StatusCollector {
                 proxies);
     }
 
-    private static Availability createAvailability(Replies replies, List<ReplicaFault> faults) {
+    private static Availability createAvailability(Replies replies) {
         Set<NodeId> blockingIds = replies.details.values().stream()
                 .flatMap(detail -> detail.moves().stream())
                 .filter(move -> move.blocked() && move.kind() == MoveKind.HANDOFF_OUT)
@@ -322,7 +320,7 @@ final class StatusCollector {
                     blockingIds.contains(member.id()),
                     detail == null ? null : detail.votingRanges()));
         }
-        return new Availability(replies.tokenMap, members, faults);
+        return new Availability(replies.tokenMap, members);
     }
 
     private MemberStatus createMemberStatus(ClusterIdentity cluster, Replies replies, Member member) {

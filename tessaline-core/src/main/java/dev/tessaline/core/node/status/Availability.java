@@ -9,6 +9,7 @@ import dev.tessaline.core.ring.TokenRange;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Availability {
     /** The view of a node without a cluster, in which no key is available. */
-    public static final Availability NONE = new Availability(TokenMap.EMPTY, List.of(), List.of());
+    public static final Availability NONE = new Availability(TokenMap.EMPTY, List.of());
 
     private static final int MAX_DESCRIBED_FAULT_COUNT = 4;
 
@@ -39,8 +40,11 @@ public final class Availability {
     private final Map<NodeId, UnsettledMember> unsettledById = new HashMap<>();
     private final Map<NodeId, RangeSet> incomingRangesById = new HashMap<>();
 
-    /** A cache for any thread. With 256 tokens per node, computing them would otherwise take a third of a poll. */
-    private final Map<NodeId, RangeSet> targetRangesById = new ConcurrentHashMap<>();
+    /** A cache for any thread. Faults do not change it, so {@link #withFaults} shares it. */
+    private final Map<NodeId, Deviation> deviationsById;
+
+    /** For the working members, what they hold outside their target ranges. The token map leads to all else that they hold. */
+    private final Map<NodeId, RangeSet> otherRangesById = new HashMap<>();
 
     private final List<PendingRange> pendingRanges;
     private final List<RangeSet> rangesWithoutOwnerByRack;
@@ -68,16 +72,39 @@ public final class Availability {
         }
     }
 
-    public Availability(TokenMap tokenMap, List<UnsettledMember> unsettledMembers, List<ReplicaFault> faults) {
+    /**
+     * How the voting ranges of a member differ from its target ranges. With independent tokens, one move unsettles hundreds of members by a few
+     * of their 256 ranges each, and a poll that combined their whole sets would stall the control loop for seconds.
+     */
+    private record Deviation(RangeSet targetRanges, RangeSet missingRanges, RangeSet surplusRanges) {}
+
+    public Availability(TokenMap tokenMap, List<UnsettledMember> unsettledMembers) {
+        this(tokenMap, tokenMap.getPendingRanges(), unsettledMembers, List.of(), new ConcurrentHashMap<>());
+    }
+
+    private Availability(
+            TokenMap tokenMap,
+            List<PendingRange> pendingRanges,
+            Collection<UnsettledMember> unsettledMembers,
+            List<ReplicaFault> faults,
+            Map<NodeId, Deviation> deviationsById) {
         this.faults = faults;
         this.tokenMap = tokenMap;
-        this.pendingRanges = tokenMap.getPendingRanges();
+        this.pendingRanges = pendingRanges;
+        this.deviationsById = deviationsById;
         unsettledMembers.forEach(node -> unsettledById.put(node.member.id(), node));
         faults.stream().filter(fault -> fault.peer() == null).forEach(fault -> markNotWorking(fault.member()));
         this.rangesWithoutOwnerByRack = IntStream.range(0, Member.RACK_COUNT)
                 .mapToObj(this::findRangesWithoutOwner)
                 .toList();
         IntStream.range(0, Member.RACK_COUNT).forEach(this::addReceivers);
+    }
+
+    /** Returns this view, which must have no faults yet, with the results of the probes. */
+    public Availability withFaults(List<ReplicaFault> newFaults) {
+        return newFaults.isEmpty()
+                ? this
+                : new Availability(tokenMap, pendingRanges, unsettledById.values(), newFaults, deviationsById);
     }
 
     /** Returns the ranges with fewer than three working owners that all reach each other. */
@@ -116,22 +143,22 @@ public final class Availability {
 
     /** Returns the working participants of {@code ranges}. The search ends once it has found {@code maxCount}. */
     public SortedSet<NodeId> findParticipants(RangeSet ranges, int maxCount) {
-        SortedSet<NodeId> ids = new TreeSet<>();
-        unsettledById.forEach((id, node) -> {
-            if (ids.size() < maxCount && node.isWorking() && holdsAny(id, ranges)) {
+        Set<NodeId> ids = new HashSet<>();
+        otherRangesById.forEach((id, otherRanges) -> {
+            if (ids.size() < maxCount && otherRanges.intersects(ranges)) {
                 ids.add(id);
             }
         });
         for (TokenRange range : ranges.getRanges()) {
             for (int rack = 0; rack < Member.RACK_COUNT && ids.size() < maxCount; rack++) {
-                tokenMap.forEachTarget(range, rack, (_, id) -> {
-                    if (!unsettledById.containsKey(id)) {
+                tokenMap.forEachTarget(range, rack, (part, id) -> {
+                    if (ids.size() < maxCount && !ids.contains(id) && isParticipatingTarget(id, part)) {
                         ids.add(id);
                     }
                 });
             }
         }
-        return ids;
+        return new TreeSet<>(ids);
     }
 
     /** Returns the ranges on which the member votes, and those that it is to receive. */
@@ -147,6 +174,11 @@ public final class Availability {
                 .limit(MAX_DESCRIBED_FAULT_COUNT)
                 .map(fault -> "; " + fault.cause())
                 .collect(Collectors.joining());
+    }
+
+    private boolean isParticipatingTarget(NodeId id, TokenRange range) {
+        UnsettledMember node = unsettledById.get(id);
+        return node == null || (node.isWorking() && holdsAny(id, RangeSet.of(range)));
     }
 
     private boolean holdsAny(NodeId id, RangeSet ranges) {
@@ -253,22 +285,32 @@ public final class Availability {
         if (tokenMap.getNodeCount(rack) == 0) {
             return RangeSet.ALL;
         }
-        return unite(listUnsettled(rack).map(node -> getTargetRanges(node.member.id())))
-                .subtract(unite(
-                        listUnsettled(rack).filter(UnsettledMember::isWorking).map(UnsettledMember::getVotingRanges)));
+        return unite(listUnsettled(rack)
+                        .map(node -> node.isWorking()
+                                ? getDeviation(node.member.id()).missingRanges
+                                : getTargetRanges(node.member.id())))
+                .subtract(uniteSurplusRanges(listUnsettled(rack).filter(UnsettledMember::isWorking)));
+    }
+
+    private RangeSet uniteSurplusRanges(Stream<UnsettledMember> nodes) {
+        return unite(nodes.map(node -> getDeviation(node.member.id()).surplusRanges));
     }
 
     private void addReceivers(int rack) {
-        RangeSet ownedRanges = unite(listUnsettled(rack).map(UnsettledMember::getVotingRanges));
+        RangeSet surplusRanges = uniteSurplusRanges(listUnsettled(rack));
         listUnsettled(rack).forEach(node -> {
-            RangeSet missingRanges = getTargetRanges(node.member.id()).subtract(node.getVotingRanges());
+            Deviation deviation = getDeviation(node.member.id());
             // Only its owner aborts a handoff, so the member of a silent owner stays pending when it is no longer the
             // target.
             incomingRangesById.put(
                     node.member.id(),
                     node.receivingRanges.isEmpty()
-                            ? missingRanges.intersect(ownedRanges)
-                            : missingRanges.union(node.receivingRanges));
+                            ? deviation.missingRanges.intersect(surplusRanges)
+                            : deviation.missingRanges.union(node.receivingRanges));
+            RangeSet otherRanges = deviation.surplusRanges.union(node.receivingRanges.subtract(deviation.targetRanges));
+            if (node.isWorking() && !otherRanges.isEmpty()) {
+                otherRangesById.put(node.member.id(), otherRanges);
+            }
         });
     }
 
@@ -302,7 +344,20 @@ public final class Availability {
     }
 
     private RangeSet getTargetRanges(NodeId id) {
-        return targetRangesById.computeIfAbsent(id, tokenMap::getTargetRanges);
+        return getDeviation(id).targetRanges;
+    }
+
+    private Deviation getDeviation(NodeId id) {
+        return deviationsById.computeIfAbsent(id, _ -> {
+            RangeSet targetRanges = tokenMap.getTargetRanges(id);
+            UnsettledMember node = unsettledById.get(id);
+            return node == null
+                    ? new Deviation(targetRanges, RangeSet.EMPTY, RangeSet.EMPTY)
+                    : new Deviation(
+                            targetRanges,
+                            targetRanges.subtract(node.getVotingRanges()),
+                            node.getVotingRanges().subtract(targetRanges));
+        });
     }
 
     private Stream<UnsettledMember> listUnsettled(int rack) {
