@@ -73,11 +73,12 @@ final class RateTrial {
         generator.preloadKeys();
         var saturation = new Pacing.ClosedLoop(PEAK_CONCURRENCY);
         generator.warmUp(saturation, Duration.ofSeconds(options.warmUpSeconds));
+        // The fixed rates precede the peak, whose writes leave background work such as Valkey's log rewrites.
+        if (options.includes(RateTrialOptions.Load.PIPELINED)) {
+            measureRates(generator, "pipelined", options.pipelinedRates);
+        }
         if (options.includes(RateTrialOptions.Load.PIPELINED) || options.includes(RateTrialOptions.Load.OVERLOAD)) {
             double peakRate = measurePeak(generator, "pipelined", saturation);
-            if (options.includes(RateTrialOptions.Load.PIPELINED)) {
-                measureRates(generator, "pipelined", options.pipelinedRates);
-            }
             if (options.includes(RateTrialOptions.Load.OVERLOAD)) {
                 measureOverload(generator, peakRate);
             }
@@ -89,8 +90,8 @@ final class RateTrial {
         var saturation = new Pacing.ClosedLoop(options.connectionCount);
         generator.warmUp(saturation, Duration.ofSeconds(options.warmUpSeconds).dividedBy(4));
         if (options.includes(RateTrialOptions.Load.UNPIPELINED)) {
-            measurePeak(generator, "unpipelined", saturation);
             measureRates(generator, "unpipelined", options.unpipelinedRates);
+            measurePeak(generator, "unpipelined", saturation);
         }
         if (options.includes(RateTrialOptions.Load.LIGHT)) {
             measureRates(generator, "light", List.of(options.lightRate));
@@ -98,7 +99,7 @@ final class RateTrial {
     }
 
     private double measurePeak(LoadGenerator generator, String load, Pacing pacing) throws InterruptedException {
-        PhaseResult phase = generator.runPhase(load + " peak", pacing, options.getDuration());
+        PhaseResult phase = generator.runPhase(load + " peak", pacing, options.getPeakDuration());
         table.addCell(phase.name(), servers.name(), RateTable.formatPeakCell(phase));
         return phase.requestsPerSecond();
     }
@@ -123,13 +124,16 @@ final class RateTrial {
 
     /** The recovery ends with the last second whose p99 exceeds the limit. It includes the wait for the outstanding requests. */
     private void measureOverload(LoadGenerator generator, double peakRate) throws InterruptedException {
+        var reducedLoad = new Pacing.OpenLoop(RECOVERY_FACTOR * peakRate);
+        PhaseResult control = generator.runPhase("70% of the peak, before the overload", reducedLoad, options.getDuration());
+        table.addCell(control.name(), servers.name(), RateTable.formatLatencyCell(control));
         generator.startLoad(new Pacing.OpenLoop(OVERLOAD_FACTOR * peakRate));
-        Thread.sleep(options.getDuration());
+        Thread.sleep(options.getPeakDuration());
         PhaseResult overload = generator.endPhase("overload");
         double endSeconds = generator.getElapsedSeconds();
         generator.stopLoad("overload drains");
         double recoveredSeconds = generator.getElapsedSeconds();
-        generator.runPhase("recovery", new Pacing.OpenLoop(RECOVERY_FACTOR * peakRate), options.getDuration());
+        generator.runPhase("recovery", reducedLoad, options.getDuration());
         List<TimelinePoint> points = generator.getTimeline().points();
         boolean recovered = true;
         var p99Text = new StringJoiner(" ", " (p99 in ms: ", ")");

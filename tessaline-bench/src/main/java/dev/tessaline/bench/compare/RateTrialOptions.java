@@ -61,8 +61,11 @@ final class RateTrialOptions {
     @Option(names = "--warm-up", paramLabel = "SECONDS", description = "Closed-loop load after the preload.")
     int warmUpSeconds = 30;
 
-    @Option(names = "--duration", paramLabel = "SECONDS", description = "Length of each measurement.")
+    @Option(names = "--duration", paramLabel = "SECONDS", description = "Length of each measurement at a fixed rate.")
     int durationSeconds = 10;
+
+    @Option(names = "--peak-duration", paramLabel = "SECONDS", description = "Length of each peak, and of the overload.")
+    int peakDurationSeconds = 6;
 
     void validate() {
         pipelinedRates.forEach(rate -> Arguments.checkRange("--pipelined-rates", rate, 1, MAX_RATE));
@@ -73,6 +76,7 @@ final class RateTrialOptions {
         Arguments.checkRange("--unpipelined-threads", unpipelinedThreadCount, 1, 64);
         Arguments.checkRange("--warm-up", warmUpSeconds, 1, MAX_SECONDS);
         Arguments.checkRange("--duration", durationSeconds, 1, MAX_SECONDS);
+        Arguments.checkRange("--peak-duration", peakDurationSeconds, 1, MAX_SECONDS);
     }
 
     boolean includes(Load load) {
@@ -81,5 +85,9 @@ final class RateTrialOptions {
 
     Duration getDuration() {
         return Duration.ofSeconds(durationSeconds);
+    }
+
+    Duration getPeakDuration() {
+        return Duration.ofSeconds(peakDurationSeconds);
     }
 }

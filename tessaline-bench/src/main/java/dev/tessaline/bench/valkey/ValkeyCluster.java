@@ -24,6 +24,10 @@ import java.util.stream.Stream;
  */
 public final class ValkeyCluster implements AutoCloseable {
     private static final int COPY_COUNT = 3;
+    private static final int MIN_REWRITE_THRESHOLD_MIB = 320;
+
+    /** The logs grow at equal rates. With equal thresholds, all processes would fork and rewrite them at the same time. */
+    private static final int REWRITE_THRESHOLD_STEP_MIB = 24;
 
     private final ClusterSettings settings;
     private final NodeHosts hosts;
@@ -109,12 +113,12 @@ public final class ValkeyCluster implements AutoCloseable {
             appendonly yes
             appendfsync always
             auto-aof-rewrite-percentage 300
-            auto-aof-rewrite-min-size 512mb
+            auto-aof-rewrite-min-size %dmb
             save ""
             repl-diskless-sync-delay 0
             client-output-buffer-limit replica 0 0 0
             """.formatted(
-                        address.host(), address.port(), address.getPeerPort(), ioThreadCount));
+                        address.host(), address.port(), address.getPeerPort(), ioThreadCount, MIN_REWRITE_THRESHOLD_MIB + processes.size() * REWRITE_THRESHOLD_STEP_MIB));
         List<String> command = new ArrayList<>();
         if (!settings.cpuLists().isEmpty()) {
             command.addAll(List.of(
