@@ -100,9 +100,10 @@ final class ConnectionPool implements Transport {
     @Override
     public void send(Lane lane, NodeAddress destination, Message message) {
         PeerConnection connection = getConnection(new Route(lane, destination));
-        sharedConnectionsByProcess
-                .getOrDefault(connection.getPeerProcessId(), connection)
-                .send(message);
+        if (!connection.isKeepAliveDue()) {
+            connection = sharedConnectionsByProcess.getOrDefault(connection.getPeerProcessId(), connection);
+        }
+        connection.send(message);
     }
 
     @Override
@@ -248,14 +249,16 @@ final class ConnectionPool implements Transport {
 
     private PeerConnection addConnection(Lane lane, Consumer<PeerConnection> onClosed) {
         if (openConnections.isEmpty()) {
-            activityTimer = loop.scheduleRepeatedly(
-                    PeerConnection.CHECK_INTERVAL,
-                    () -> List.copyOf(openConnections).forEach(PeerConnection::checkActivity));
+            activityTimer = loop.scheduleRepeatedly(PeerConnection.CHECK_INTERVAL, this::checkConnections);
         }
         PeerConnection connection = new PeerConnection(this, network, lane, onClosed);
         openConnections.add(connection);
         network.monitor().addConnections(1);
         return connection;
+    }
+
+    void checkConnections() {
+        List.copyOf(openConnections).forEach(PeerConnection::checkActivity);
     }
 
     void removeConnection(PeerConnection connection) {

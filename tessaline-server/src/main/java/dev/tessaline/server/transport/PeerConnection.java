@@ -41,6 +41,10 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
     private static final int MAX_UNANSWERED_CHECKS = 8;
     private static final long MIN_SILENCE_NANOS = Duration.ofMillis(300).toNanos();
     private static final int MAX_IDLE_CHECKS = 240;
+
+    /** Short enough that the compiler's profile of the warm-up includes a keep-alive. See journal/overload.md. */
+    private static final int KEEP_ALIVE_CHECKS = 10;
+
     private static final int MAX_READ_BYTES = 256 << 10;
 
     /**
@@ -126,6 +130,11 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
     /** Returns whether either end may close this connection as idle. The peer's count can be slightly ahead. */
     boolean isNearIdleTimeout() {
         return idleChecks > MAX_IDLE_CHECKS * 9 / 10;
+    }
+
+    /** Returns whether the next message must use this connection instead of a shared one, so that neither end closes it as idle. */
+    boolean isKeepAliveDue() {
+        return idleChecks >= KEEP_ALIVE_CHECKS && !closed;
     }
 
     /** Ties the lifetime of this connection to {@code newChannel}. */

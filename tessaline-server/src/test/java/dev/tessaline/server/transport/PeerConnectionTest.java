@@ -59,6 +59,25 @@ class PeerConnectionTest {
         assertThat(client.takeText()).isEqualTo("reply to 10000007");
     }
 
+    /** The two loops share one of their two connections. 600 checks stand for 5 minutes, and the idle timeout is 2. */
+    @Test
+    void keepsBothConnectionsOfTwoBusyLoopsOpen() throws Exception {
+        TestPeer first = startPeer();
+        TestPeer second = startPeer();
+        for (int checkIndex = 0; checkIndex < 600; checkIndex++) {
+            first.send(Lane.DATA, second.address, "request");
+            assertThat(second.takeText() + first.takeText()).isEqualTo("requestreply to 7");
+            second.send(Lane.DATA, first.address, "request");
+            assertThat(first.takeText() + second.takeText()).isEqualTo("requestreply to 7");
+
+            for (TestPeer peer : peers) {
+                var pool = (ConnectionPool) peer.getEndpoint(Lane.DATA).transport();
+                CompletableFuture.runAsync(pool::checkConnections, pool.getLoop()).join();
+                assertThat(peer.getConnectionCount()).as("connections after check %d", checkIndex).isEqualTo(2);
+            }
+        }
+    }
+
     @Test
     void acceptsAChannelThatHasClosedSinceItsHandshake() {
         var settings =

@@ -13,7 +13,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -29,6 +31,7 @@ final class TestPeer implements AutoCloseable, Metrics {
     final NodeAddress address;
     final LocalProcess process;
     private final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
+    private final Map<String, DoubleSupplier> gauges = new HashMap<>();
     private final EventLoops loops = new EventLoops(2, fatalErrors::add);
     private final PeerNetwork network;
 
@@ -89,6 +92,10 @@ final class TestPeer implements AutoCloseable, Metrics {
         getLoop(lane).execute(() -> getEndpoint(lane).transport().send(lane, destination, new TextMessage(text)));
     }
 
+    int getConnectionCount() {
+        return (int) gauges.get("peer_connections").getAsDouble();
+    }
+
     String takeText() throws InterruptedException {
         return received.poll(30, TimeUnit.SECONDS);
     }
@@ -108,7 +115,9 @@ final class TestPeer implements AutoCloseable, Metrics {
     }
 
     @Override
-    public void registerGauge(String name, String help, DoubleSupplier value, String... labels) {}
+    public void registerGauge(String name, String help, DoubleSupplier value, String... labels) {
+        gauges.put(name, value);
+    }
 
     @Override
     public void close() {
