@@ -125,7 +125,8 @@ final class RateTrial {
     /** The recovery ends with the last second whose p99 exceeds the limit. It includes the wait for the outstanding requests. */
     private void measureOverload(LoadGenerator generator, double peakRate) throws InterruptedException {
         var reducedLoad = new Pacing.OpenLoop(RECOVERY_FACTOR * peakRate);
-        PhaseResult control = generator.runPhase("70% of the peak, before the overload", reducedLoad, options.getDuration());
+        PhaseResult control =
+                generator.runPhase("70% of the peak, before the overload", reducedLoad, options.getDuration());
         table.addCell(control.name(), servers.name(), RateTable.formatLatencyCell(control));
         generator.startLoad(new Pacing.OpenLoop(OVERLOAD_FACTOR * peakRate));
         Thread.sleep(options.getPeakDuration());

@@ -64,7 +64,10 @@ final class RateTrialOptions {
     @Option(names = "--duration", paramLabel = "SECONDS", description = "Length of each measurement at a fixed rate.")
     int durationSeconds = 10;
 
-    @Option(names = "--peak-duration", paramLabel = "SECONDS", description = "Length of each peak, and of the overload.")
+    @Option(
+            names = "--peak-duration",
+            paramLabel = "SECONDS",
+            description = "Length of each peak, and of the overload.")
     int peakDurationSeconds = 6;
 
     void validate() {

@@ -118,7 +118,11 @@ public final class ValkeyCluster implements AutoCloseable {
             repl-diskless-sync-delay 0
             client-output-buffer-limit replica 0 0 0
             """.formatted(
-                        address.host(), address.port(), address.getPeerPort(), ioThreadCount, MIN_REWRITE_THRESHOLD_MIB + processes.size() * REWRITE_THRESHOLD_STEP_MIB));
+                        address.host(),
+                        address.port(),
+                        address.getPeerPort(),
+                        ioThreadCount,
+                        MIN_REWRITE_THRESHOLD_MIB + processes.size() * REWRITE_THRESHOLD_STEP_MIB));
         List<String> command = new ArrayList<>();
         if (!settings.cpuLists().isEmpty()) {
             command.addAll(List.of(

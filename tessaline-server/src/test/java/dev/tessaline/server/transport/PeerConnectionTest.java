@@ -72,8 +72,11 @@ class PeerConnectionTest {
 
             for (TestPeer peer : peers) {
                 var pool = (ConnectionPool) peer.getEndpoint(Lane.DATA).transport();
-                CompletableFuture.runAsync(pool::checkConnections, pool.getLoop()).join();
-                assertThat(peer.getConnectionCount()).as("connections after check %d", checkIndex).isEqualTo(2);
+                CompletableFuture.runAsync(pool::checkConnections, pool.getLoop())
+                        .join();
+                assertThat(peer.getConnectionCount())
+                        .as("connections after check %d", checkIndex)
+                        .isEqualTo(2);
             }
         }
     }
