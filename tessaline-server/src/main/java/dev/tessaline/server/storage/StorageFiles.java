@@ -44,6 +44,8 @@ final class StorageFiles implements AutoCloseable {
     /** A receiver takes four ranges at a time, and the export of large values mostly waits for the disk. */
     private static final int EXPORT_THREAD_COUNT = 4;
 
+    private static final int VALUE_THREAD_COUNT = 12;
+
     private final RecordDatabase records;
     private final StorageHealth health;
     private final Executor checkpointThread;
@@ -53,6 +55,8 @@ final class StorageFiles implements AutoCloseable {
     private final ThreadPoolExecutor chunkThreads = StorageThreads.createPool("storage-file", CHUNK_THREAD_COUNT);
 
     private final ThreadPoolExecutor exportThreads = StorageThreads.createPool("storage-export", EXPORT_THREAD_COUNT);
+    private final ThreadPoolExecutor valueThreads =
+            StorageThreads.createHelperPool("storage-export-value", VALUE_THREAD_COUNT);
 
     /** Runs the operations on whole directories, in the order of their calls. */
     private final ThreadPoolExecutor directoryThread = StorageThreads.createPool("storage-clone", 1);
@@ -69,7 +73,7 @@ final class StorageFiles implements AutoCloseable {
         Path directory = health.getDirectory().getRecordsDirectory();
         var io = new ChunkIo(records.hot().getLog().isDirectIo());
         snapshot = new StoreSnapshot(records, io, directory.resolve("snapshot"), exportDirectory, checkpointThread);
-        exporter = new RangeExporter(snapshot);
+        exporter = new RangeExporter(snapshot, valueThreads);
         staging = new StagingDirectory(io, directory.resolve("clone"), exportDirectory);
         if (Files.exists(snapshot.directory())) {
             openSession(Runnable::run).deleteSnapshot();
@@ -94,6 +98,7 @@ final class StorageFiles implements AutoCloseable {
         closed = true;
         chunkThreads.close();
         exportThreads.close();
+        valueThreads.close();
         directoryThread.close();
     }
 

@@ -1,11 +1,8 @@
 package dev.tessaline.server.storage.clone;
 
 import dev.tessaline.core.ring.TokenRange;
-import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.RangeExport;
-import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.StoreFile;
-import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.cold.ExportedRows;
 import dev.tessaline.server.storage.directory.Directories;
 import dev.tessaline.server.storage.directory.DiskSpace;
@@ -17,12 +14,9 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -31,18 +25,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: the rows and the logged keys are taken in one task of the checkpoint thread, so no key moves between them. A key that
  * the log lacked then had the state of its rows. Each other key, purged ones included, is read afterwards or omitted.
+ *
+ * @param readThreads read the values that are only in the file of the log
  */
-public record RangeExporter(StoreSnapshot snapshot) {
+public record RangeExporter(StoreSnapshot snapshot, Executor readThreads) {
     /** Bounds the heap that an export takes. */
     private static final int MAX_LOGGED_KEY_COUNT = 1 << 17;
-
-    /** A key that was written this recently is probably in use, and its first read at the new owner should not wait for the disk. */
-    private static final long RECENT_MICROS = TimeUnit.MINUTES.toMicros(1);
-
-    private static final int MAX_OMITTED_KEY_BYTES = 512 << 10;
-
-    /** The omitted records may take this part of the log, which is taken to be as large at the receiver. */
-    private static final int LOG_BYTES_PER_OMITTED_BYTE = 64;
 
     /** Returns null if {@code range} has less than about {@code minBytes} in the tables. */
     public @Nullable RangeExport createExport(
@@ -56,7 +44,7 @@ public record RangeExporter(StoreSnapshot snapshot) {
         try (var failureScope = new ResourceScope();
                 var resources = new ResourceScope()) {
             failureScope.add(() -> deleteExport(id));
-            var loggedKeys = new LoggedKeys();
+            var loggedKeys = new ExportedLog(records, readThreads);
             var rows = new AtomicReference<ExportedRows>();
             IoFutures.runOn(snapshot.checkpointThread(), () -> {
                 records.applyErasures();
@@ -78,7 +66,7 @@ public record RangeExporter(StoreSnapshot snapshot) {
                 throw new IOException("a file of export %s was deleted".formatted(getNamePrefix(id)));
             }
             failureScope.release();
-            return new RangeExport(result.range(), files, loggedKeys.omittedKeys);
+            return new RangeExport(result.range(), files, loggedKeys.getOmittedKeys());
         }
     }
 
@@ -93,48 +81,5 @@ public record RangeExporter(StoreSnapshot snapshot) {
 
     private static String getNamePrefix(long id) {
         return StoreFile.EXPORT_PREFIX + HexFormat.of().toHexDigits(id);
-    }
-
-    private final class LoggedKeys implements ExportedRows.LoggedKeys {
-        private final Queue<Key> keys = new ArrayDeque<>();
-        private final List<Key> omittedKeys = new ArrayList<>();
-        private final long minRecentMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()) - RECENT_MICROS;
-
-        private long remainingKeyBytes = MAX_OMITTED_KEY_BYTES;
-        private long remainingValueBytes =
-                snapshot.records().hot().getLog().getUsableBytes() / LOG_BYTES_PER_OMITTED_BYTE;
-
-        void addKeys(HotStore.TokenRun run, TokenRange range) {
-            run.tokens().forEachRemaining((long token) -> {
-                if (range.contains(token)) {
-                    snapshot.records()
-                            .hot()
-                            .readRows(token)
-                            .forEach(row -> keys.add(row.record().toKey()));
-                }
-            });
-        }
-
-        @Override
-        public @Nullable Key peekKey() {
-            return keys.peek();
-        }
-
-        @Override
-        public @Nullable VersionedValue takeRecord() throws IOException {
-            Key key = keys.remove();
-            RecordBuffer header = RecordBuffer.of(key, null);
-            snapshot.records().read(header, 0);
-            if (header.isAbsent()
-                    || header.getVersion().timestampMicros() < minRecentMicros
-                    || remainingKeyBytes < 0
-                    || remainingValueBytes < header.getValueLength()) {
-                return snapshot.records().read(key);
-            }
-            remainingKeyBytes -= Long.BYTES + key.getBytes().length;
-            remainingValueBytes -= header.getValueLength();
-            omittedKeys.add(key);
-            return null;
-        }
     }
 }

@@ -65,7 +65,10 @@ public record StoreSnapshot(
 
     /** Returns null if neither the tables, the snapshot nor an export has {@code file}. */
     public byte @Nullable [] readChunk(StoreFile file, long offset, int maxBytes) throws IOException {
-        for (Path parent : List.of(records.cold().getDirectory(), getLinkDirectory(), directory, exportDirectory)) {
+        List<Path> parents = file.isExportFile()
+                ? List.of(exportDirectory)
+                : List.of(records.cold().getDirectory(), getLinkDirectory(), directory);
+        for (Path parent : parents) {
             Path path = parent.resolve(file.name());
             try {
                 if (file.equals(describeFile(path))) {

@@ -168,7 +168,7 @@ public record RecordDatabase(HotStore hot, ColdStore cold, StorageSettings setti
     }
 
     /** Loads the value of the entry at {@code address}. Returns false if the head has passed it. */
-    boolean loadValue(long address, RecordBuffer record) throws IOException {
+    public boolean loadValue(long address, RecordBuffer record) throws IOException {
         try (LogReader reader = hot.getLog().openReader(0)) {
             return hot.loadValue(address, record, reader);
         }
