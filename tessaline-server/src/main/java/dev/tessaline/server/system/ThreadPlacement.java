@@ -34,6 +34,7 @@ public final class ThreadPlacement implements Closeable {
             "storage-scan",
             "storage-load",
             "storage-file",
+            "storage-export",
             "storage-mainten",
             "backup-");
 

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -23,6 +24,9 @@ final class OverlayWriter implements Closeable {
     private static final long MAX_MEMTABLE_BYTES = 16L << 20;
 
     private static final int BATCH_BYTES = 256 << 10;
+
+    /** All databases of a process share one pool of flush threads. With a single thread, a checkpoint would wait for every overlay. */
+    private static final int FLUSH_THREAD_COUNT = 5;
 
     private final ResourceScope resources = new ResourceScope();
     private final RocksDB rocks;
@@ -39,6 +43,7 @@ final class OverlayWriter implements Closeable {
             options.setDisableAutoCompactions(true)
                     .setWriteBufferSize(Math.min(options.writeBufferSize(), MAX_MEMTABLE_BYTES))
                     .setMemtablePrefixBloomSizeRatio(0);
+            options.getEnv().incBackgroundThreadsIfNeeded(FLUSH_THREAD_COUNT, Priority.HIGH);
             rocks = RocksDB.open(options, directory.toString());
             resources.add(rocks::close);
             batch = new WriteBatch();
