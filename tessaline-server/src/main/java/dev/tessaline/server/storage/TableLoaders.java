@@ -10,11 +10,14 @@ import dev.tessaline.core.store.RecordLoader;
 import dev.tessaline.core.store.RecordStore;
 import dev.tessaline.core.store.StorageException;
 import dev.tessaline.server.storage.clone.StagingDirectory;
+import dev.tessaline.server.storage.directory.IoFutures;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import dev.tessaline.server.storage.records.TableLoad;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,6 +34,9 @@ final class TableLoaders implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(TableLoaders.class);
     private static final int THREAD_COUNT = 4;
 
+    /** An export that a compaction has delayed for this long is tried anyway, and streamed if the tables refuse it. */
+    private static final Duration COMPACTION_TIMEOUT = Duration.ofSeconds(15);
+
     private final RecordDatabase records;
     private final Path directory;
     private final StagingDirectory staging;
@@ -38,8 +44,13 @@ final class TableLoaders implements Closeable {
     private final Executor checkpointThread;
     private final RecentRecordBudget recentRecords;
     private final ThreadPoolExecutor loadThreads = StorageThreads.createPool("storage-load", THREAD_COUNT);
+
+    /** An import can make a compaction due, so each waits for the compactions only after the previous one has ended. */
+    private final ThreadPoolExecutor importThread = StorageThreads.createPool("storage-load-import", 1);
+
     private final Set<TableLoad> openLoads = ConcurrentHashMap.newKeySet();
     private final AtomicLong loadCount = new AtomicLong();
+    private volatile boolean closing;
 
     /** A blocking step of a load, which returns the records to log. */
     @FunctionalInterface
@@ -74,6 +85,8 @@ final class TableLoaders implements Closeable {
     /** Waits for the running steps. The checkpoint thread must have ended. */
     @Override
     public void close() {
+        closing = true;
+        importThread.close();
         loadThreads.close();
         openLoads.forEach(this::closeLoad);
     }
@@ -111,17 +124,14 @@ final class TableLoaders implements Closeable {
             runStep(
                     loadThreads,
                     this::finishFiles,
-                    Completions.continueWith(completion, () -> runIngestion(this::ingestFiles, completion)));
+                    Completions.continueWith(
+                            completion, () -> runIngestion(checkpointThread, this::ingestFiles, completion)));
         }
 
         @Override
         public void commitExport(RangeExport export, Callback<Boolean> callback) {
-            Step ingestion = () -> {
-                health.getSpace().checkNotFull();
-                health.getDirectory().upgradeFormat(FeatureLevel.LEVEL_5);
-                return load.ingestExport(export, staging::getPath, () -> closed);
-            };
-            runIngestion(ingestion, failure -> {
+            long deadlineNanos = System.nanoTime() + COMPACTION_TIMEOUT.toNanos();
+            runIngestion(importThread, () -> importExport(export, deadlineNanos), failure -> {
                 if (failure == null) {
                     callback.onSuccess(load.hasRecords());
                 } else {
@@ -130,11 +140,25 @@ final class TableLoaders implements Closeable {
             });
         }
 
-        private void runIngestion(Step ingestion, Completion completion) {
+        private List<KeyedValue> importExport(RangeExport export, long deadlineNanos) throws IOException {
+            health.getSpace().checkNotFull();
+            records.cold()
+                    .getTuner()
+                    .getCompactionPause()
+                    .awaitCompactions(export.range(), () -> closed || closing || System.nanoTime() - deadlineNanos > 0);
+            List<KeyedValue> shadowedRecords = new ArrayList<>();
+            IoFutures.runOn(checkpointThread, () -> {
+                health.getDirectory().upgradeFormat(FeatureLevel.LEVEL_5);
+                shadowedRecords.addAll(load.ingestExport(export, staging::getPath, () -> closed));
+            });
+            return shadowedRecords;
+        }
+
+        private void runIngestion(Executor executor, Step ingestion, Completion completion) {
             Runnable logShadowedRecords = () -> runStep(loadThreads, load::findShadowedRecords, completion);
             Runnable awaitRunningWrites =
                     () -> session.writeAll(List.of(), Completions.continueWith(completion, logShadowedRecords));
-            runStep(checkpointThread, ingestion, Completions.continueWith(completion, awaitRunningWrites));
+            runStep(executor, ingestion, Completions.continueWith(completion, awaitRunningWrites));
         }
 
         @Override

@@ -44,6 +44,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Copies ranges of one storage engine to another through {@link RangeExports}. */
 @Tag("slow")
@@ -139,6 +141,24 @@ class RangeExportTest {
         changeSourceTables(records -> assertThat(records.cold().getFileBytes()).isLessThan(8_000_000));
 
         assertThat(source.scanAll()).isEqualTo(getExpectedRecords(TokenRange.ALL));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyAnExportOfTheErasedRangeKeepsItsFiles(boolean overlaps) throws IOException {
+        var exportedRange = new TokenRange(MIDDLE_RANGE.last() + (overlaps ? 0 : 1), Long.MAX_VALUE);
+
+        changeSourceTables(records -> {
+            long initialBytes = records.cold().getFileBytes();
+            try (var _ = records.cold().openExport(exportedRange, TARGET_BYTES, directory.resolve("export"))) {
+                records.cold()
+                        .eraseRanges(
+                                RangeSet.of(MIDDLE_RANGE),
+                                0,
+                                records.hot().getLog().getHead());
+            }
+            assertThat(records.cold().getFileBytes() > initialBytes).isEqualTo(overlaps);
+        });
     }
 
     @Test

@@ -17,11 +17,15 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +44,11 @@ import org.rocksdb.WriteOptions;
 public final class ColdStore implements Closeable {
     private static final int MIN_FREE_PER_UNCOMPRESSED_BYTE = 8;
     private static final byte[] CHECKPOINT_KEY = {};
+
+    /** A page of a scan holds its snapshot for some milliseconds. */
+    private static final Duration SNAPSHOT_POLL_INTERVAL = Duration.ofMillis(1);
+
+    private static final int MAX_SNAPSHOT_POLL_COUNT = 100;
     private final Path directory;
 
     /** Whether {@link ValueCompression} applies. A clone leaves the compression to its parallel flushes. */
@@ -56,6 +65,9 @@ public final class ColdStore implements Closeable {
 
     /** The erased ranges whose space has not returned. Each write stores them, so that a restart does not forget them. */
     private final AtomicReference<RangeSet> uncompactedRanges = new AtomicReference<>(RangeSet.EMPTY);
+
+    /** Each of these holds one snapshot. Only the checkpoint thread adds to them. */
+    private final Set<ExportedRows> openExports = ConcurrentHashMap.newKeySet();
 
     private RangeTombstones tombstones = RangeTombstones.UNKNOWN;
     private long unflushedBytes;
@@ -386,7 +398,8 @@ public final class ColdStore implements Closeable {
 
     /** Returns the present rows of a prefix of {@code range}, with links to files whose names start with {@code pathPrefix}. */
     public ExportedRows openExport(TokenRange range, long targetBytes, Path pathPrefix) throws IOException {
-        return new ExportedRows(database, coldOptions, versions, tombstones, range, targetBytes, pathPrefix);
+        return new ExportedRows(
+                database, coldOptions, versions, tombstones, openExports, range, targetBytes, pathPrefix);
     }
 
     /** Returns the approximate size of the files of {@code range}. For any thread. */
@@ -544,8 +557,11 @@ public final class ColdStore implements Closeable {
      * rows, so a tombstone must hide the ranges from every reader, and the log must still have their erasure.
      */
     private boolean tryDeleteFiles(List<TokenRange> ranges) throws IOException {
-        if (database.read((rocks, _) -> rocks.getLongProperty("rocksdb.num-snapshots")) > 0) {
-            return false;
+        for (int pollCount = 0; mayHaveSnapshotOf(RangeSet.of(ranges)); pollCount++) {
+            if (pollCount == MAX_SNAPSHOT_POLL_COUNT) {
+                return false;
+            }
+            LockSupport.parkNanos(SNAPSHOT_POLL_INTERVAL.toNanos());
         }
         List<byte[]> bounds = ranges.stream()
                 .flatMap(range -> Stream.of(RowCodec.encodeLowerBound(range, null), RowCodec.encodeUpperBound(range)))
@@ -553,6 +569,16 @@ public final class ColdStore implements Closeable {
         database.write(
                 (rocks, families) -> rocks.deleteFilesInRanges(ColdFamily.RECORDS.getHandle(families), bounds, false));
         return true;
+    }
+
+    /** The exports of other ranges do not count, since a move always has some. They are counted last, in case one ends meanwhile. */
+    private boolean mayHaveSnapshotOf(RangeSet ranges) throws IOException {
+        return database.read((rocks, _) -> rocks.getLongProperty("rocksdb.num-snapshots")
+                > openExports.stream()
+                        .filter(export -> export.isOf(rocks)
+                                && ranges.intersect(RangeSet.of(export.getRange()))
+                                        .isEmpty())
+                        .count());
     }
 
     /** Such rows outlast their records if a crash follows {@link #tryDeleteFiles}. */
@@ -573,12 +599,18 @@ public final class ColdStore implements Closeable {
         uncompactedRanges.accumulateAndGet(RangeSet.of(range), RangeSet::subtract);
     }
 
-    private void adjustWriteRate(RocksDB rocks, List<ColumnFamilyHandle> families) throws RocksDBException {
-        double maxFileCount = 0;
+    /** Returns the count of the family that has the most. */
+    static int countLevel0Files(RocksDB rocks, List<ColumnFamilyHandle> families) throws RocksDBException {
+        int maxFileCount = 0;
         for (ColumnFamilyHandle family : families) {
             maxFileCount =
                     Math.max(maxFileCount, Integer.parseInt(rocks.getProperty(family, "rocksdb.num-files-at-level0")));
         }
+        return maxFileCount;
+    }
+
+    private void adjustWriteRate(RocksDB rocks, List<ColumnFamilyHandle> families) throws RocksDBException {
+        double maxFileCount = countLevel0Files(rocks, families);
         double amplification =
                 coldOptions.estimateWriteAmplification(rocks.getLongProperty("rocksdb.live-sst-files-size"));
         getPacer()

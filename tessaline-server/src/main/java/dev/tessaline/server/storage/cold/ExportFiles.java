@@ -34,6 +34,9 @@ import org.rocksdb.WriteOptions;
  * <pre>maxTimestampMicros:8 hasReportHistory:1 hasPromise:1 lastSequenceNumber:8</pre>
  */
 public final class ExportFiles {
+    /** The families whose files keep their sequence numbers. Open snapshots see the records, so they must see their values too. */
+    static final List<ColdFamily> UNCHANGED_FAMILIES = List.of(ColdFamily.LARGE_VALUES, ColdFamily.RECORDS);
+
     private static final String SUMMARY_SUFFIX = ".summary.sst";
     private static final int SUMMARY_BYTES = 2 * Long.BYTES + 2;
 
@@ -110,8 +113,7 @@ public final class ExportFiles {
         }
         for (ColdFamily family : TableFiles.INGESTION_ORDER) {
             List<Path> paths = Objects.requireNonNull(pathsByFamily.get(family));
-            if (family == ColdFamily.RECORDS || family == ColdFamily.LARGE_VALUES) {
-                // Open snapshots see these records, so they must see their values too.
+            if (UNCHANGED_FAMILIES.contains(family)) {
                 if (!paths.isEmpty() && !database.tryIngestUnchanged(family, paths)) {
                     return false;
                 }

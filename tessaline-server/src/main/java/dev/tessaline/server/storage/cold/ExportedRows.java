@@ -16,8 +16,10 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
 
@@ -39,6 +41,7 @@ public final class ExportedRows implements Closeable {
     private final Path pathPrefix;
     private final TableLayers layers;
     private final ColdSnapshot snapshot;
+    private final Set<ExportedRows> openExports;
 
     /** The keys whose rows may be outdated, in ascending order. */
     public interface LoggedKeys {
@@ -54,11 +57,13 @@ public final class ExportedRows implements Closeable {
     /** The files with all records of {@code range}. */
     public record Result(TokenRange range, List<Path> files) {}
 
+    /** @param openExports contains this object at most while it holds its snapshot */
     ExportedRows(
             RocksDatabase database,
             ColdOptions options,
             VersionSummary storeVersions,
             RangeTombstones tombstones,
+            Set<ExportedRows> openExports,
             TokenRange range,
             long targetBytes,
             Path pathPrefix)
@@ -71,6 +76,13 @@ public final class ExportedRows implements Closeable {
         layers = database.read((rocks, families) ->
                 TableLayers.linkFiles(rocks, families, tombstones, range, targetBytes, pathPrefix));
         snapshot = database.read(ColdSnapshot::new);
+        this.openExports = openExports;
+        openExports.add(this);
+    }
+
+    /** Returns whether the snapshot of this export is one of {@code instance}. */
+    boolean isOf(RocksDB instance) {
+        return snapshot.isOf(instance);
     }
 
     /** Returns the tokens that the files may have. */
@@ -94,6 +106,7 @@ public final class ExportedRows implements Closeable {
 
     @Override
     public void close() throws IOException {
+        openExports.remove(this);
         var _ = database.tryRead((rocks, _) -> {
             if (snapshot.isOf(rocks)) {
                 snapshot.close();

@@ -137,7 +137,7 @@ record TableLayers(TokenRange range, List<Path> baseFiles, List<Path> upperFiles
         return new TableLayers(range, List.of(), List.of());
     }
 
-    private static TokenRange getTokens(SstFileMetaData file) {
+    static TokenRange getTokens(SstFileMetaData file) {
         return new TokenRange(RowCodec.decodeToken(file.smallestKey()), RowCodec.decodeToken(file.largestKey()));
     }
 

@@ -8,6 +8,7 @@ import org.rocksdb.LevelMetaData;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileMetaData;
 
 /**
  * Keeps the space of overwritten rows in proportion to the data. RocksDB by itself prefers level 0 to the lower levels, and
@@ -30,6 +31,7 @@ public final class TableTuner {
 
     private final RocksDatabase database;
     private final long upperLevelsBytes;
+    private final CompactionPause compactionPause;
     private volatile boolean large;
     private volatile double debt;
 
@@ -39,10 +41,16 @@ public final class TableTuner {
     TableTuner(RocksDatabase database, ColdOptions options) {
         this.database = database;
         upperLevelsBytes = options.getUpperLevelsBytes();
+        compactionPause = new CompactionPause(database, System::nanoTime, () -> debt > 1);
     }
 
-    /** Measures the tables, and switches the collection of blob files on or off. */
+    public CompactionPause getCompactionPause() {
+        return compactionPause;
+    }
+
+    /** Measures the tables, switches the collection of blob files on or off, and ends a pause of compactions. */
     public synchronized void refreshState() throws IOException {
+        compactionPause.refreshState();
         database.run((rocks, families) -> {
             long blobBytes = rocks.getAggregatedLongProperty("rocksdb.live-blob-file-size");
             long garbageBytes = rocks.getAggregatedLongProperty("rocksdb.live-blob-file-garbage-size");
@@ -80,9 +88,14 @@ public final class TableTuner {
             return 0;
         }
         List<LevelMetaData> levels = rocks.getColumnFamilyMetaData().levels();
-        long lastLevelBytes = levels.getLast().size();
+        // A file whose sequence numbers are 0, such as an imported one, replaces no row on any level.
+        long overheadBytes = levels.subList(0, levels.size() - 1).stream()
+                .flatMap(level -> level.files().stream())
+                .filter(file -> file.largestSeqno() > 0)
+                .mapToLong(SstFileMetaData::size)
+                .sum();
         return computeOverheadFraction(
-                levels.stream().mapToLong(LevelMetaData::size).sum() - lastLevelBytes, lastLevelBytes);
+                overheadBytes, levels.stream().mapToLong(LevelMetaData::size).sum() - overheadBytes);
     }
 
     private double computeOverheadFraction(long overheadBytes, long dataBytes) {
