@@ -18,8 +18,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import picocli.CommandLine.Mixin;
 
 /** A measurement between the preload and the read-back of a local cluster whose first node gets no client requests. */
@@ -28,6 +28,11 @@ abstract class RepairBenchmark {
 
     private static final Duration MAX_COMPACTION_WAIT = Duration.ofMinutes(1);
     private static final double MAX_REPAIR_LAG_SECONDS = 3;
+
+    /** A filter may need a request per slot, and the workload's own keys use all slots. */
+    private static final int HOT_SAMPLE_COUNT = 500;
+
+    private static final int COLD_SAMPLE_COUNT = 200_000;
 
     @Mixin
     final TestbedOptions options;
@@ -87,14 +92,26 @@ abstract class RepairBenchmark {
         return NodeHttp.fetchMetric(node.getAddress(), "streaming_" + name);
     }
 
-    /** Returns the size of the values of the keys that pass {@code keyFilter}. The sizes are log-normal. */
+    /** Samples the size of the values of the keys that pass {@code keyFilter}. The sizes are log-normal. */
     double estimateDataBytes(Workload workload, Predicate<byte[]> keyFilter) {
-        double medianBytes = IntStream.range(0, workload.getTotalKeyCount())
-                .filter(index -> keyFilter.test(workload.encodeKey(index)))
-                .mapToDouble(index ->
-                        index < workload.keyCount() ? workload.valueSizeBytes() : workload.coldValueSizeBytes())
-                .sum();
+        double medianBytes = workload.valueSizeBytes()
+                        * estimateKeyCount(workload, 0, workload.keyCount(), HOT_SAMPLE_COUNT, keyFilter)
+                + workload.coldValueSizeBytes()
+                        * estimateKeyCount(
+                                workload, workload.keyCount(), workload.coldKeyCount(), COLD_SAMPLE_COUNT, keyFilter);
         return medianBytes * Math.exp(workload.valueSizeSigma() * workload.valueSizeSigma() / 2);
+    }
+
+    private static double estimateKeyCount(
+            Workload workload, int firstIndex, int keyCount, int sampleCount, Predicate<byte[]> keyFilter) {
+        if (keyCount == 0) {
+            return 0;
+        }
+        double matchCount = (double) new SplittableRandom(0)
+                .ints(sampleCount, firstIndex, firstIndex + keyCount)
+                .filter(index -> keyFilter.test(workload.encodeKey(index)))
+                .count();
+        return matchCount * keyCount / sampleCount;
     }
 
     /** Waits until every node follows the change logs of all its peers. */

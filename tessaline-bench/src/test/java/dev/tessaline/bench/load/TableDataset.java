@@ -1,6 +1,5 @@
 package dev.tessaline.bench.load;
 
-import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
@@ -10,6 +9,7 @@ import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.cold.ColdStore;
 import dev.tessaline.server.storage.cold.ScanKind;
 import dev.tessaline.server.storage.cold.TableFiles;
+import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -75,11 +75,11 @@ public final class TableDataset {
     }
 
     /** Throws unless {@code store} has every record, with its version and value. It may have others. */
-    public void verifyRecords(ColdStore store) {
+    public void verifyRecords(RecordDatabase store) {
         forEachPartition(partition -> {
             List<KeyedValue> expectedRecords = createRecords(partition);
-            RangeSet range = RangeSet.of(new TokenRange(
-                    firstTokens[partition], expectedRecords.getLast().key().getToken()));
+            var range = new TokenRange(
+                    firstTokens[partition], expectedRecords.getLast().key().getToken());
             int matchCount = 0;
             Page<KeyedValue> page = null;
             while (page == null || !page.complete()) {

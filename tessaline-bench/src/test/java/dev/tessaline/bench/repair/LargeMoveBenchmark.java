@@ -29,7 +29,7 @@ final class LargeMoveBenchmark extends StreamingCommand {
 
     @Override
     void verifyStoppedNode(NodeProcess node) throws IOException {
-        tables.verifyTables(node);
+        tables.verifyRecords(node);
     }
 
     @Override

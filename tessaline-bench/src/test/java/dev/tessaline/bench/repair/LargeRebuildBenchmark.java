@@ -29,7 +29,7 @@ final class LargeRebuildBenchmark extends RebuildCommand {
 
     @Override
     void verifyStoppedNode(NodeProcess node) throws IOException {
-        tables.verifyTables(node);
+        tables.verifyRecords(node);
     }
 
     @Override

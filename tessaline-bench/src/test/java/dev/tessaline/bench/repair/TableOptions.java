@@ -6,8 +6,10 @@ import dev.tessaline.bench.load.TableDataset;
 import dev.tessaline.bench.load.Workload;
 import dev.tessaline.server.storage.cold.ColdStore;
 import dev.tessaline.server.storage.cold.RocksDatabase;
+import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.Directories;
 import dev.tessaline.server.storage.memory.StorageSettings;
+import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -49,11 +51,13 @@ final class TableOptions {
         System.out.printf("Wrote %,d records in %.0f s%n", tableKeyCount, (System.nanoTime() - startNanos) / 1e9);
     }
 
-    void verifyTables(NodeProcess node) throws IOException {
-        try (var store = new ColdStore(getTablesDirectory(node), StorageSettings.DEFAULT)) {
+    /** A stream stores some records in the log, so the tables alone may lack them. */
+    void verifyRecords(NodeProcess node) throws IOException {
+        try (DataDirectory directory = DataDirectory.open(node.getDataDirectory());
+                RecordDatabase store = RecordDatabase.open(directory, StorageSettings.DEFAULT)) {
             Objects.requireNonNull(dataset).verifyRecords(store);
         }
-        System.out.printf("The received tables have all %,d records.%n", tableKeyCount);
+        System.out.printf("The receiver has all %,d records.%n", tableKeyCount);
     }
 
     /** All keys but the first are cold keys, so that they have the hash tags of those of {@code clients}. */
