@@ -37,6 +37,13 @@ final class ColdOptions implements Closeable {
     /** A move rewrites the files at both ends of a range, which has about 600 MB of files at 400 nodes. */
     private static final long MAX_TARGET_FILE_BYTES = 32L << 20;
 
+    /**
+     * From this size, compactions end a file at each 256th of the ring. A file that spans the ranges of other nodes would keep their
+     * imports out of its level, and compactions would then rewrite those. Smaller nodes would get tiny files. See
+     * journal/range-exports.md.
+     */
+    private static final long MIN_PARTITIONED_MEMTABLE_BYTES = 8L << 20;
+
     /** Every level-0 file spans all tokens, so a compaction rewrites the whole next level however few files it takes. */
     static final int LEVEL_0_COMPACTION_FILE_COUNT = 32;
 
@@ -134,6 +141,9 @@ final class ColdOptions implements Closeable {
         // The binding has no setter for the compression level of blobs, which is 3 by default.
         var properties = new Properties();
         properties.setProperty("blob_compression_opts", "{level=%s}".formatted(FASTEST_COMPRESSION_LEVEL));
+        if (family == ColdFamily.RECORDS && settings.getMemtableBytes() >= MIN_PARTITIONED_MEMTABLE_BYTES) {
+            properties.setProperty("sst_partitioner_factory", "{id=SstPartitionerFixedPrefixFactory;length=1}");
+        }
         return ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)
                 .setWriteBufferSize(settings.getMemtableBytes())
                 .setMaxWriteBufferNumber(1 + (bulkWrite ? BULK_FLUSH_COUNT : 1))

@@ -15,18 +15,18 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.LevelMetaData;
 import org.rocksdb.RocksDBException;
 
-/** Every file of level 0 has one row on each side of {@link #IMPORTED_RANGE}. */
+/** Imports files beside compactions. Every file of level 0 has one row on each side of {@link #IMPORTED_RANGE}. */
 @Tag("slow")
 @Timeout(120)
-class CompactionPauseTest {
+class ImportCompactionTest {
     private static final TokenRange IMPORTED_RANGE = new TokenRange(-10, 10);
     private static final int DUE_FILE_COUNT = ColdOptions.LEVEL_0_COMPACTION_FILE_COUNT + 1;
 
@@ -41,10 +41,9 @@ class CompactionPauseTest {
     private RocksDatabase database;
     private CompactionPause pause;
 
-    @BeforeEach
-    void openDatabase() throws IOException {
+    private void openDatabase(long memoryBytes) throws IOException {
         RocksDatabase.loadNativeLibrary(directory);
-        options = new ColdOptions(new StorageSettings(StorageSettings.MIN_MEMORY_BYTES));
+        options = new ColdOptions(new StorageSettings(memoryBytes));
         database = new RocksDatabase(
                 directory.resolve("tables"),
                 () -> {},
@@ -63,6 +62,7 @@ class CompactionPauseTest {
 
     @Test
     void anImportWaitsForTheCompactionThatWouldRefuseIt() throws Exception {
+        openDatabase(StorageSettings.MIN_MEMORY_BYTES);
         pause.awaitCompactions(IMPORTED_RANGE, () -> false);
         flushFiles(DUE_FILE_COUNT);
         options.getPacer().getLimiter().setBytesPerSecond(1000);
@@ -96,6 +96,7 @@ class CompactionPauseTest {
 
     @Test
     void anImportWaitsUntilABacklogInLevel0IsCompacted() throws IOException {
+        openDatabase(StorageSettings.MIN_MEMORY_BYTES);
         pause.awaitCompactions(IMPORTED_RANGE, () -> false);
         flushFiles(CompactionPause.MAX_LEVEL_0_FILE_COUNT);
         assertThat(database.read(ColdStore::countLevel0Files)).isEqualTo(CompactionPause.MAX_LEVEL_0_FILE_COUNT);
@@ -107,6 +108,7 @@ class CompactionPauseTest {
 
     @Test
     void aBacklogInTheLowerLevelsEndsThePause() throws Exception {
+        openDatabase(StorageSettings.MIN_MEMORY_BYTES);
         pause.awaitCompactions(IMPORTED_RANGE, () -> false);
         flushFiles(DUE_FILE_COUNT);
 
@@ -114,6 +116,19 @@ class CompactionPauseTest {
         pause.refreshState();
 
         waitUntilCompacted();
+    }
+
+    @Test
+    void anImportBetweenCompactedRowsEntersTheLastLevel() throws Exception {
+        openDatabase(320 << 20);
+        flushFiles(DUE_FILE_COUNT);
+        waitUntilCompacted();
+
+        assertThat(tryImportFile()).isTrue();
+
+        List<LevelMetaData> levels =
+                database.read((rocks, _) -> rocks.getColumnFamilyMetaData()).levels();
+        assertThat(levels.getLast().files()).map(TableLayers::getTokens).contains(new TokenRange(0, 0));
     }
 
     private void waitUntilCompacted() throws IOException, InterruptedException {
