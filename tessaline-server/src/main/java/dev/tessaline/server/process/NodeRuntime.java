@@ -7,7 +7,6 @@ import dev.tessaline.core.node.context.LoopContext;
 import dev.tessaline.core.node.context.NodeListener;
 import dev.tessaline.core.node.context.NodeListener.StopReason;
 import dev.tessaline.core.node.context.NodeSettings;
-import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.replication.context.RequestHealth;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.runtime.Clock;
@@ -291,8 +290,7 @@ final class NodeRuntime {
             boolean founder = Objects.requireNonNull(node.getClusterView().getMember(localProcess.getNodeId()))
                             .generation()
                     == 1;
-            warmUp.startIfBusy(
-                    () -> founder || network.hasAcceptedDataConnection() || fetchPeerLoad(), this::isCatchingUp);
+            warmUp.startIfBusy(() -> founder || network.hasAcceptedDataConnection() || fetchPeerLoad());
             startMonitoring();
             respServer.startServing(
                     new SlotHints.Inputs(
@@ -305,14 +303,6 @@ final class NodeRuntime {
                     IntStream.range(0, loops.getDataLoops().size())
                             .mapToObj(node::getCoordinator)
                             .toList());
-        }
-
-        /** Runs on the warm-up's thread. */
-        private boolean isCatchingUp() {
-            return !node.getPublishedRanges()
-                    .getSnapshot()
-                    .findRanges(state -> state.role() == Role.OWNER && !state.voting())
-                    .isEmpty();
         }
 
         /** Busy peers may reconnect late, so they are asked. Blocks the warm-up's thread. */

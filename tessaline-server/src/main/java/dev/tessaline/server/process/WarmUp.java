@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class WarmUp implements Closeable {
     private static final Duration PEER_CONNECTION_DELAY = Duration.ofMillis(300);
-    private static final Duration CATCH_UP_POLL_INTERVAL = Duration.ofMillis(50);
     static final Duration STEP_DURATION = Duration.ofMillis(500);
 
     private final Target target;
@@ -63,23 +62,9 @@ final class WarmUp implements Closeable {
         return startAfter(Duration.ZERO, () -> true);
     }
 
-    /**
-     * Like {@link #start}, but skips the warm-up unless {@code hasTraffic} holds once the peers have had time to connect.
-     *
-     * @param isCatchingUp postpones the warm-up, by at most half of its maximum duration. A catch-up yields to any load on the node,
-     *     and until its end no hedge can avoid a stall of either other replica.
-     */
-    void startIfBusy(BooleanSupplier hasTraffic, BooleanSupplier isCatchingUp) {
-        var _ = startAfter(PEER_CONNECTION_DELAY, () -> {
-            if (!hasTraffic.getAsBoolean()) {
-                return false;
-            }
-            long deadlineNanos = System.nanoTime() + maxDuration.toNanos() / 2;
-            while (isBefore(deadlineNanos) && isCatchingUp.getAsBoolean()) {
-                LockSupport.parkNanos(CATCH_UP_POLL_INTERVAL.toNanos());
-            }
-            return !cancelled;
-        });
+    /** Like {@link #start}, but skips the warm-up unless {@code hasTraffic} holds once the peers have had time to connect. */
+    void startIfBusy(BooleanSupplier hasTraffic) {
+        var _ = startAfter(PEER_CONNECTION_DELAY, hasTraffic);
     }
 
     synchronized boolean isRunning() {

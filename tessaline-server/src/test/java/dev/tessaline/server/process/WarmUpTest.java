@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -89,32 +88,6 @@ class WarmUpTest {
             if (!earlierThreads.contains(thread) && thread.getName().matches("(data|control|http|warm-up).*")) {
                 assertThat(thread.join(TIMEOUT)).as(thread.getName()).isTrue();
             }
-        }
-    }
-
-    /** Without free space, the target fails as soon as it starts. */
-    @Test
-    void startsOnlyAfterTheCatchUp(@TempDir Path dataDirectory) throws IOException {
-        var pollCount = new AtomicInteger();
-        try (WarmUp warmUp = new WarmUp(new NodeWarmUpTarget(dataDirectory.resolve("warm-up"), _ -> 0), TIMEOUT, log)) {
-            warmUp.startIfBusy(() -> true, () -> {
-                events.add("poll");
-                return pollCount.incrementAndGet() < 3;
-            });
-
-            assertThat(warmUp.start()).succeedsWithin(TIMEOUT);
-            assertThat(events).startsWith("poll", "poll", "poll", "INFO warming up for at most 30000 ms");
-        }
-    }
-
-    @Test
-    void startsDuringACatchUpThatDoesNotEnd(@TempDir Path dataDirectory) throws IOException {
-        var target = new NodeWarmUpTarget(dataDirectory.resolve("warm-up"), _ -> 0);
-        try (WarmUp warmUp = new WarmUp(target, Duration.ofMillis(100), log)) {
-            warmUp.startIfBusy(() -> true, () -> true);
-
-            assertThat(warmUp.start()).succeedsWithin(TIMEOUT);
-            assertThat(events).startsWith("INFO warming up for at most 100 ms");
         }
     }
 
