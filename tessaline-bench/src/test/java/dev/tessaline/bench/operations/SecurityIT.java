@@ -18,13 +18,17 @@ import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Pipeline;
 
 /** A cluster with every credential and both kinds of TLS, set in a config file. */
 @Tag("slow")
@@ -112,9 +116,28 @@ class SecurityIT {
             assertThat(runTessaline("get", "key", formatHostFlag(node), tls, "--password=client")
                             .assertSuccess())
                     .isEqualTo("value");
+            checkLargeValues(proxy);
             for (NodeProcess refused : List.of(wrongSecret, wrongAuthority)) {
                 runTessaline("get", "key", formatHostFlag(refused), "--password=local")
                         .assertFailure(1, "NOTREADY");
+            }
+        }
+    }
+
+    /** Their frames pass TLS in slices, in both directions, and the small frames that follow must wait for the last slice. */
+    private static void checkLargeValues(NodeProcess proxy) {
+        try (Jedis jedis = JedisConnections.openConnection(proxy, TIMEOUT)) {
+            jedis.auth("local");
+            for (int sizeBytes : List.of(2 << 20, 8 << 20)) {
+                byte[] key = {(byte) (sizeBytes >> 20)};
+                byte[] value = new byte[sizeBytes];
+                new Random(sizeBytes).nextBytes(value);
+                Pipeline pipeline = jedis.pipelined();
+                pipeline.set(key, value);
+                pipeline.set("small", "value");
+
+                assertThat(pipeline.syncAndReturnAll()).containsExactly("OK", "OK");
+                assertThat(Arrays.mismatch(jedis.get(key), value)).isEqualTo(-1);
             }
         }
     }

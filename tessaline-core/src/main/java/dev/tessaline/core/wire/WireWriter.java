@@ -18,15 +18,27 @@ public final class WireWriter {
     /** Room for the fields that follow a large value, which would otherwise double the array again. */
     private static final int GROWTH_MARGIN_BYTES = 64;
 
+    private final int minExternalBytes;
     private byte[] buffer;
     private int size;
+    private @Nullable ExternalArray external;
+
+    /** Output that is not in the backing array. It precedes the byte at {@code offset} of that. */
+    @SuppressWarnings("ArrayRecordComponent") // Avoiding a copy is the purpose.
+    public record ExternalArray(int offset, byte[] bytes) {}
 
     public WireWriter() {
         this(128);
     }
 
     public WireWriter(int initialCapacityBytes) {
-        buffer = new byte[initialCapacityBytes];
+        this(initialCapacityBytes, Integer.MAX_VALUE);
+    }
+
+    /** Creates a writer that keeps one immutable array of at least {@code minExternalBytes} as its {@link #findExternalArray external array}. */
+    public WireWriter(int initialCapacityBytes, int minExternalBytes) {
+        this.buffer = new byte[initialCapacityBytes];
+        this.minExternalBytes = minExternalBytes;
     }
 
     public void writeByte(int value) {
@@ -100,6 +112,15 @@ public final class WireWriter {
         size += length;
     }
 
+    /** Writes all of {@code source}, which nobody modifies, without a length prefix. */
+    public void writeImmutable(byte[] source) {
+        if (source.length >= minExternalBytes && external == null) {
+            external = new ExternalArray(size, source);
+        } else {
+            writeRaw(source, 0, source.length);
+        }
+    }
+
     public void writeString(String value) {
         writeBytes(value.getBytes(StandardCharsets.UTF_8));
     }
@@ -122,9 +143,21 @@ public final class WireWriter {
         return size;
     }
 
+    /** Returns the size including the external array, which all other methods omit. */
+    public int getTotalSize() {
+        return external == null ? size : size + external.bytes().length;
+    }
+
+    public @Nullable ExternalArray findExternalArray() {
+        return external;
+    }
+
     /** Discards everything after the first {@code newSize} bytes. */
     public void truncate(int newSize) {
         size = Objects.checkIndex(newSize, size + 1);
+        if (external != null && external.offset() >= newSize) {
+            external = null;
+        }
     }
 
     /** Returns the backing array, which is valid up to {@link #size} until the next write. */

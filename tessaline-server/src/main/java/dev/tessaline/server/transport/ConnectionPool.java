@@ -12,6 +12,7 @@ import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.wire.WireWriter;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.net.InetAddress;
@@ -68,6 +69,7 @@ final class ConnectionPool implements Transport {
     private final Set<PeerConnection> openConnections = new HashSet<>();
     private final Queue<PeerConnection> unflushedConnections = new ArrayDeque<>();
     private final ArrayDeque<WireWriter> spareFrames = new ArrayDeque<>();
+    private final FrameCopier frameCopier = new FrameCopier(ByteBufAllocator.DEFAULT);
     private byte[] receiveBuffer = new byte[REUSED_BUFFER_BYTES];
     private Cancellable activityTimer = () -> {};
     private long queuedBytes;
@@ -285,20 +287,27 @@ final class ConnectionPool implements Transport {
             loop.execute(this::flushConnections);
         }
         unflushedConnections.add(connection);
-        return spareFrames.isEmpty() ? new WireWriter(1024) : spareFrames.pop();
+        return spareFrames.isEmpty() ? new WireWriter(1024, LargeFrameBudget.MIN_FRAME_BYTES) : spareFrames.pop();
     }
 
     void releaseFrame(WireWriter frame) {
         int maxBytes = spareFrames.size() < LARGE_SPARE_FRAME_COUNT ? LARGE_BUFFER_BYTES : REUSED_BUFFER_BYTES;
         if (spareFrames.size() < MAX_SPARE_FRAMES && frame.getBuffer().length <= maxBytes) {
+            frame.truncate(0);
             spareFrames.push(frame);
         }
+    }
+
+    /** See {@link FrameCopier#copyFrame}. */
+    ByteBuf copyFrame(WireWriter frame, int sentBytes) {
+        return frameCopier.copyFrame(frame, sentBytes);
     }
 
     private void flushConnections() {
         while (!unflushedConnections.isEmpty()) {
             unflushedConnections.remove().flush();
         }
+        frameCopier.releaseLastValue();
         loop.scheduleTurnEnd();
     }
 

@@ -46,13 +46,17 @@ final class FrameCodec {
         frame.writeByte(message.getType());
         frame.writeInt(0);
         int bodyOffset = frame.size();
+        int earlierBytes = frame.getTotalSize();
         message.encode(frame);
-        frame.setInt(bodyOffset - Integer.BYTES, frame.size() - bodyOffset);
+        frame.setInt(bodyOffset - Integer.BYTES, frame.getTotalSize() - earlierBytes);
     }
 
     static void finishFrame(WireWriter frame) {
-        frame.setInt(0, frame.size() - Integer.BYTES);
-        frame.setInt(Integer.BYTES, computeChecksum(frame.getBuffer(), frame.size()));
+        frame.setInt(0, frame.getTotalSize() - Integer.BYTES);
+        WireWriter.ExternalArray external = frame.findExternalArray();
+        frame.setInt(
+                Integer.BYTES,
+                external == null ? computeChecksum(frame.getBuffer(), frame.size()) : computeChecksum(frame, external));
     }
 
     /** Verifies the frame in the first {@code length} bytes, dispatches its messages, and returns their count. */
@@ -86,6 +90,14 @@ final class FrameCodec {
     static long getProcessId(byte[] frame) {
         return ProcessStamp.decode(new WireReader(frame, HEADER_BYTES, frame.length - HEADER_BYTES))
                 .processId();
+    }
+
+    private static int computeChecksum(WireWriter frame, WireWriter.ExternalArray external) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(frame.getBuffer(), HEADER_BYTES, external.offset() - HEADER_BYTES);
+        checksum.update(external.bytes());
+        checksum.update(frame.getBuffer(), external.offset(), frame.size() - external.offset());
+        return (int) checksum.getValue();
     }
 
     private static int computeChecksum(byte[] frame, int length) {

@@ -9,7 +9,6 @@ import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.wire.WireFormatException;
 import dev.tessaline.core.wire.WireWriter;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -47,6 +46,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
 
     private static final int MAX_READ_BYTES = 256 << 10;
 
+    /** TLS encrypts all that it gets at once, into a second buffer. So it gets a frame of over twice this size in slices. */
+    private static final int TLS_SLICE_BYTES = 1 << 20;
+
     /**
      * A loop sends about one frame per turn, so this many mean that the peer has stopped reading. Queueing more would touch
      * new memory on the loop, and later bury the peer in requests that have long been answered by others.
@@ -70,6 +72,8 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
     private @Nullable Target target;
     private @Nullable Long peerProcessId;
     private boolean established;
+    private boolean usesTls;
+    private boolean sendingSlice;
     private boolean closed;
     private boolean awaitingAnswer;
     private boolean acknowledgementDue;
@@ -166,6 +170,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
             directChannel = direct;
         }
         SslHandler tls = attachedChannel.pipeline().get(SslHandler.class);
+        usesTls = tls != null;
         var _ = (tls == null ? attachedChannel.newSucceededFuture() : tls.handshakeFuture())
                 .addListener(handshake -> handshakeEnd.complete(handshake.isSuccess()));
         flush();
@@ -195,7 +200,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
             silentSinceNanos = System.nanoTime();
         }
         idleChecks = 0;
-        if (frame.size() >= FrameCodec.TARGET_FRAME_BYTES) {
+        if (frame.getTotalSize() >= FrameCodec.TARGET_FRAME_BYTES) {
             finishFrame(frame);
         }
     }
@@ -212,13 +217,11 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
     private void finishFrame(WireWriter frame) {
         FrameCodec.finishFrame(frame);
         int sentBytes = trySendDirectly(frame);
-        int unsentBytes = frame.size() - sentBytes;
+        int unsentBytes = frame.getTotalSize() - sentBytes;
         if (!tryReserveFrame(unsentBytes)) {
             network.monitor().recordDrop();
         } else if (unsentBytes > 0) {
-            queueFrame(ByteBufAllocator.DEFAULT
-                    .ioBuffer(unsentBytes)
-                    .writeBytes(frame.getBuffer(), sentBytes, unsentBytes));
+            queueFrame(pool.copyFrame(frame, sentBytes));
         }
         pool.releaseFrame(frame);
         openFrame = null;
@@ -228,7 +231,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
     private int trySendDirectly(WireWriter frame) {
         if (directChannel == null
                 || !unsentFrames.isEmpty()
-                || LargeFrameBudget.isLargeFrame(frame.size())
+                || LargeFrameBudget.isLargeFrame(frame.getTotalSize())
                 || isPeerOutdated()) {
             return 0;
         }
@@ -283,15 +286,37 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
             close();
             return;
         }
-        if (unsentFrames.isEmpty() && directChannel != null) {
+        if (sendingSlice || (unsentFrames.isEmpty() && directChannel != null)) {
             return;
         }
-        for (ByteBuf frame = unsentFrames.poll(); frame != null; frame = unsentFrames.poll()) {
-            int sizeBytes = frame.readableBytes();
-            network.monitor().recordSent(lane, sizeBytes);
-            var _ = channel.write(frame).addListener(_ -> releaseQueuedFrame(sizeBytes));
+        while (!unsentFrames.isEmpty() && !sendingSlice) {
+            writeFirstFrame(channel);
         }
         channel.flush();
+    }
+
+    private void writeFirstFrame(Channel output) {
+        ByteBuf frame = unsentFrames.element();
+        if (usesTls && frame.readableBytes() > 2 * TLS_SLICE_BYTES) {
+            sendingSlice = true;
+            network.monitor().recordSent(lane, TLS_SLICE_BYTES);
+            // The listener runs within a flush of the channel.
+            var _ = output.write(frame.readRetainedSlice(TLS_SLICE_BYTES))
+                    .addListener(write -> output.eventLoop().execute(() -> finishSlice(write.isSuccess())));
+        } else {
+            int sizeBytes = frame.writerIndex();
+            network.monitor().recordSent(lane, frame.readableBytes());
+            var _ = output.write(unsentFrames.remove()).addListener(_ -> releaseQueuedFrame(sizeBytes));
+        }
+    }
+
+    private void finishSlice(boolean succeeded) {
+        sendingSlice = false;
+        if (!succeeded) {
+            close();
+        } else if (!closed) {
+            flush();
+        }
     }
 
     private void queueFrame(ByteBuf frame) {
@@ -340,7 +365,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
         handshakeEnd.complete(false);
         openFrame = null;
         for (ByteBuf frame = unsentFrames.poll(); frame != null; frame = unsentFrames.poll()) {
-            releaseQueuedFrame(frame.readableBytes());
+            releaseQueuedFrame(frame.writerIndex());
             frame.release();
         }
         if (channel != null) {

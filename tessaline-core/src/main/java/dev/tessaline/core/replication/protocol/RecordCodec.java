@@ -41,7 +41,11 @@ final class RecordCodec {
         if (record.hasValue()) {
             int length = record.isValueLoaded() ? record.getValueLength() : 0;
             writer.writeVarInt(length + 1);
-            writer.writeRaw(record.getValueBytes(), 0, length);
+            if (record.isValueShared()) {
+                writer.writeImmutable(record.getValueBytes());
+            } else {
+                writer.writeRaw(record.getValueBytes(), 0, length);
+            }
             writer.writeVarLong(record.getExpiresAtMillis());
         } else {
             VersionedValue.encodeTombstone(writer, record.getExpiresAtMillis());
