@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.bench.cluster.ClusterSettings;
+import dev.tessaline.bench.cluster.Commands;
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.NodeProcess;
@@ -136,12 +137,31 @@ class ProxyIT {
             }
 
             assertThat(busyProxy.readPeakResidentBytes()).isLessThan(256_000_000);
-            System.out.println(busyProxy.readPeakResidentBytes()); // DBG
         } finally {
             for (Socket socket : sockets) {
                 socket.close();
             }
             busyProxy.kill();
+        }
+    }
+
+    /** The JVM compiles a method after a number of calls, which the warm-up reaches however slow the machine is. */
+    @Test
+    void hasCompiledTheCodeOfRequestsAndFaultsWhenItIsReady() throws Exception {
+        NodeProcess newProxy = cluster.addProxy("r3");
+        newProxy.setOption("--max-warm-up-ms", Long.toString(TIMEOUT.toMillis()));
+        newProxy.start();
+        try {
+            newProxy.waitUntilReady(TIMEOUT);
+            String methods = Commands.run(
+                    System.getProperty("java.home") + "/bin/jcmd",
+                    Long.toString(newProxy.getPid()),
+                    "Compiler.codelist");
+
+            assertThat(methods.lines().map(line -> line.replaceAll(".*\\.(\\w+\\.\\w+)\\(.*", "$1")))
+                    .contains("RequestParser.readRequest", "Round.handleReply", "Round.handleTimer");
+        } finally {
+            newProxy.kill();
         }
     }
 

@@ -41,6 +41,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -50,6 +51,10 @@ import java.util.stream.IntStream;
  */
 public final class ScratchReplica {
     private static final int TOKEN_COUNT = 16;
+
+    /** Queries avoid a replica that catches up, so a healthy one gives that replica's replies, once each per this many requests. */
+    private static final int RARE_REPLY_INTERVAL = 500;
+
     private static final Duration POLL_DURATION = Duration.ofMillis(20);
     private static final Duration SYNC_DURATION = Duration.ofNanos(200_000);
     private static final Duration SLOW_SYNC_DURATION = Duration.ofMillis(20);
@@ -64,6 +69,7 @@ public final class ScratchReplica {
     private final Map<Key, VersionedValue> records = new HashMap<>();
     private final Reply reply = new Reply();
     private volatile Condition condition = Condition.HEALTHY;
+    private final AtomicLong requestCount = new AtomicLong();
     private long generation;
 
     /** How a replica answers, and what the others report of it. */
@@ -90,6 +96,11 @@ public final class ScratchReplica {
     /** Any thread may call this method. */
     public void setCondition(Condition newCondition) {
         condition = newCondition;
+    }
+
+    /** Returns how many queries and stores this replica has received. Any thread may call this method. */
+    public long getRequestCount() {
+        return requestCount.get();
     }
 
     /** Serves as {@code process}, whose loops have received no message yet. The loops of an earlier call must have ended. */
@@ -139,8 +150,8 @@ public final class ScratchReplica {
             members.add(replica.createMember());
             switch (replica.condition) {
                 case DOWN -> downIds.add(replica.id);
-                case CATCHING_UP -> slotReports.put(replica.id, new SlotReport(SlotReport.FULL_SHARE / 2, List.of()));
-                case HEALTHY, SLOW_DISK -> {}
+                case SLOW_DISK -> slotReports.put(replica.id, new SlotReport(SlotReport.FULL_SHARE / 2, List.of()));
+                case HEALTHY, CATCHING_UP -> {}
             }
         }
         var description = new ClusterDescription(
@@ -157,7 +168,10 @@ public final class ScratchReplica {
         var replies = new ReplyBatch();
         for (int index = 0; index < batch.getRequestCount(); index++) {
             ReplicaRequest request = batch.getRequest(index);
-            if (condition == Condition.CATCHING_UP) {
+            long number = requestCount.incrementAndGet() % RARE_REPLY_INTERVAL;
+            if (number == 0 && !store) {
+                reply.prepare(request.getRoundId(), votingState, ReplyStatus.STATE_CHANGED);
+            } else if (condition == Condition.CATCHING_UP || (number == RARE_REPLY_INTERVAL / 2 && !store)) {
                 reply.setTargets(List.of(id));
                 reply.prepare(request.getRoundId(), catchUpState, ReplyStatus.NOT_OWNER);
             } else {

@@ -46,6 +46,8 @@ final class ProxyWarmUpTarget implements WarmUp.Target {
     /** The JVM profiles only methods that have run some hundred times. */
     private static final int FIRST_FAULT_STEP = 2;
 
+    private static final int MIN_REQUESTS_PER_CONDITION = 500;
+
     /** Exceeds the hedge delay. */
     private static final Duration STALL_DURATION = Duration.ofMillis(30);
 
@@ -61,6 +63,7 @@ final class ProxyWarmUpTarget implements WarmUp.Target {
     private final String secret = UUID.randomUUID().toString();
     private final Clock clock = new SystemClock();
     private final SplittableRandom random = new SplittableRandom();
+    private final List<ReplicaProcess> processes = new ArrayList<>();
     private @Nullable Thread faultThread;
     private volatile boolean faultsEnded;
     private volatile boolean stopping;
@@ -71,7 +74,6 @@ final class ProxyWarmUpTarget implements WarmUp.Target {
         resources.add(System::gc);
         long clusterId = random.nextLong() | 1;
         List<ScratchReplica> replicas = new CopyOnWriteArrayList<>();
-        List<ReplicaProcess> processes = new ArrayList<>();
         for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
             replicas.add(new ScratchReplica(clusterId, rack, ScratchCluster.chooseAddress(), () -> replicas));
             processes.add(resources.add(new ReplicaProcess(replicas.getLast(), failureHandler)));
@@ -89,8 +91,7 @@ final class ProxyWarmUpTarget implements WarmUp.Target {
                 "--password=" + password);
         new ProxyRuntime(options, EventLog.SILENT, resources, _ -> {}, failureHandler).start();
         WarmUpClient client = resources.add(WarmUpClient.createForProxy(address, password));
-        Thread thread =
-                Thread.ofPlatform().name("warm-up-faults").unstarted(() -> injectFaults(processes, failureHandler));
+        Thread thread = Thread.ofPlatform().name("warm-up-faults").unstarted(() -> injectFaults(failureHandler));
         faultThread = thread;
         resources.add(() -> stopFaults(thread));
         return client;
@@ -99,6 +100,8 @@ final class ProxyWarmUpTarget implements WarmUp.Target {
     @Override
     public void beginStep(int step) {
         if (step == FIRST_FAULT_STEP) {
+            // The step begins with a burst, which then fills the window, so that the proxy reads ahead.
+            processes.forEach(process -> process.pause(SILENCE_DURATION));
             Objects.requireNonNull(faultThread).start();
         }
     }
@@ -109,8 +112,9 @@ final class ProxyWarmUpTarget implements WarmUp.Target {
     }
 
     /** The proxy's queries prefer the first two racks. */
-    private void injectFaults(List<ReplicaProcess> processes, Consumer<Throwable> failureHandler) {
+    private void injectFaults(Consumer<Throwable> failureHandler) {
         try {
+            waitFor(SILENCE_DURATION.plus(STATE_DURATION));
             holdCondition(processes.get(0), Condition.SLOW_DISK, STATE_DURATION.multipliedBy(2));
 
             processes.get(1).pause(SILENCE_DURATION);
@@ -123,9 +127,12 @@ final class ProxyWarmUpTarget implements WarmUp.Target {
             killed.close();
             waitFor(STATE_DURATION);
             holdCondition(killed, Condition.DOWN, OUTAGE_DURATION);
+            killed.replica.setCondition(Condition.CATCHING_UP);
             killed.start();
-            holdCondition(killed, Condition.CATCHING_UP, STATE_DURATION.multipliedBy(2));
-            waitFor(STATE_DURATION);
+            // The proxy's delay between connection attempts has grown during the outage.
+            waitForRequests(killed);
+            killed.replica.setCondition(Condition.HEALTHY);
+            waitForRequests(killed);
             faultsEnded = true;
         } catch (IOException failure) {
             failureHandler.accept(failure);
@@ -138,6 +145,13 @@ final class ProxyWarmUpTarget implements WarmUp.Target {
         process.replica.setCondition(Condition.HEALTHY);
     }
 
+    private void waitForRequests(ReplicaProcess process) {
+        long endCount = process.replica.getRequestCount() + MIN_REQUESTS_PER_CONDITION;
+        do {
+            waitFor(STATE_DURATION);
+        } while (!stopping && process.replica.getRequestCount() < endCount);
+    }
+
     private void waitFor(Duration duration) {
         if (!stopping) {
             LockSupport.parkNanos(duration.toNanos());
@@ -146,11 +160,12 @@ final class ProxyWarmUpTarget implements WarmUp.Target {
 
     private void stopFaults(Thread faults) throws InterruptedIOException {
         stopping = true;
-        // Its task refers to the replicas and their records.
         faultThread = null;
         LockSupport.unpark(faults);
         try {
             faults.join();
+            // They hold the records of the warm-up.
+            processes.clear();
         } catch (InterruptedException _) {
             throw new InterruptedIOException("interrupted while stopping the faults of the warm-up");
         }

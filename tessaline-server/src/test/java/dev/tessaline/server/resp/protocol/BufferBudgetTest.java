@@ -6,7 +6,9 @@ import dev.tessaline.server.resp.protocol.BufferBudget.Account;
 import dev.tessaline.server.resp.protocol.BufferBudget.Priority;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -144,6 +146,33 @@ class BufferBudgetTest {
         assertThat(notificationCount).hasValue(1);
         assertThat(waiter.tryReserve(20 << 20, Priority.OLDEST)).isTrue();
         assertThat(similar.tryReserve(12 << 20, Priority.OLDEST)).isTrue();
+    }
+
+    /** The budget is a proxy's. Each step ends the oldest command, whose client sends its next one before the waiters ask again. */
+    @Test
+    void hundredsOfClientsWithLargeValuesWaitForOneCommandOfEachOther() {
+        int clientCount = 300;
+        int valueBytes = 500_000;
+        var proxyBudget = new BufferBudget(24 << 20, 4096);
+        Queue<Account> running = new ArrayDeque<>();
+        List<Account> waiters = new ArrayList<>();
+        Map<Account, Integer> arrivalSteps = new HashMap<>();
+        while (waiters.size() < clientCount) {
+            waiters.add(proxyBudget.openAccount(() -> {}));
+            arrivalSteps.put(waiters.getLast(), 0);
+        }
+
+        for (int step = 1; step <= 4 * clientCount; step++) {
+            waiters.reversed()
+                    .removeIf(waiter -> waiter.tryReserve(valueBytes, Priority.OLDEST) && running.add(waiter));
+            assertThat(step - waiters.stream().mapToInt(arrivalSteps::get).min().orElseThrow())
+                    .as("commands that ended during the longest wait")
+                    .isLessThan(clientCount);
+            Account finished = running.remove();
+            finished.release(valueBytes);
+            waiters.add(finished);
+            arrivalSteps.put(finished, step);
+        }
     }
 
     /** Each step ends the oldest of the smaller commands, and offers a new one before the waiter asks again. */
