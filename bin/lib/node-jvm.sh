@@ -16,7 +16,7 @@ readonly MIN_DIRECT_MIB=384
 # The client chooses the size of its TLS records. A waiting connection holds a decrypted one, and a buffer for two more.
 readonly TLS_CONNECTION_KIB=64
 readonly DEFAULT_MAX_CLIENTS=10000
-readonly PROXY_HEAP_MIB=104
+readonly PROXY_HEAP_MIB=88
 readonly PROXY_CLIENT_HEAP_KIB=24
 # With less, allocation outruns a concurrent collector under load.
 readonly MIN_CONCURRENT_HEAP_MIB=384
@@ -154,6 +154,20 @@ add_node_jvm_options() {
   fi
 }
 
+# Appends the collector of a proxy to the array jvm_options. See journal/faults-through-proxies.md.
+add_proxy_collector_options() {
+  select_java_home java
+  if [[ ! ${TESSALINE_JAVA_OPTS:-} =~ -XX:\+Use(Serial|Parallel|G1|Z)GC ]] &&
+    env -u JAVA_TOOL_OPTIONS -u JDK_JAVA_OPTIONS -u _JAVA_OPTIONS "$JAVA_HOME/bin/java" -XX:+UseShenandoahGC --version &>/dev/null; then
+    # Every stall of the replicas makes the waiting requests old, and this collector frees them without a long pause.
+    jvm_options+=(-XX:+UseShenandoahGC -XX:ConcGCThreads=1 -XX:ParallelGCThreads=1)
+  elif [[ ! ${TESSALINE_JAVA_OPTS:-} =~ -XX:\+Use(Parallel|G1|Z)GC ]]; then
+    # Not every JDK has Shenandoah. The serial collector takes less CPU time, but pauses a proxy under full load for 40-110 ms
+    # about once a minute. Choose it if that matters less.
+    jvm_options+=(-XX:+UseSerialGC -Xms40m -Xmn16m -XX:+AlwaysPreTouch)
+  fi
+}
+
 # Appends to the array jvm_options. $@: the arguments of `proxy`. The heap limit keeps the process within 256 MB,
 # unless the operator chooses a limit on clients.
 add_proxy_jvm_options() {
@@ -163,8 +177,8 @@ add_proxy_jvm_options() {
   jvm_options+=("-Xmx$((PROXY_HEAP_MIB + (10#$client_count * PROXY_CLIENT_HEAP_KIB >> 10)))m")
   jvm_options+=("-XX:MaxDirectMemorySize=$((MIN_DIRECT_MIB + $(get_tls_buffer_mib "$@")))m")
   jvm_options+=(-XX:+ExitOnOutOfMemoryError -Xlog:async -XX:AsyncLogBufferSize=512k)
-  # Requests leave little alive, so a collection of this young generation takes about a millisecond.
-  jvm_options+=(-XX:+UseSerialGC -Xms40m -Xmn16m -XX:+AlwaysPreTouch -XX:CICompilerCount=2)
+  jvm_options+=(-XX:CICompilerCount=2)
+  add_proxy_collector_options
   # The C library would keep what the compiler and large frames have freed, about 20 MiB.
   jvm_options+=(-XX:TrimNativeHeapInterval=1000)
   export MALLOC_MMAP_THRESHOLD_=${MALLOC_MMAP_THRESHOLD_:-1048576} MALLOC_TRIM_THRESHOLD_=${MALLOC_TRIM_THRESHOLD_:-2097152}

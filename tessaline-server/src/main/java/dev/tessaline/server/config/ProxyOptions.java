@@ -20,7 +20,7 @@ public final class ProxyOptions {
     private static final int MAX_HOST_NAME_LENGTH = 57;
 
     /** These fit in the proxy's 256 MB. A busy connection takes about 14 KiB, and up to 80 with TLS. */
-    private static final int DEFAULT_MAX_CLIENT_COUNT = 5000;
+    private static final int DEFAULT_MAX_CLIENT_COUNT = 4096;
 
     private static final int DEFAULT_MAX_TLS_CLIENT_COUNT = 500;
 
@@ -71,7 +71,7 @@ public final class ProxyOptions {
             paramLabel = "MILLIS",
             description =
                     "Limit on the synthetic load at the start, for which /ready waits. Default: ${DEFAULT-VALUE}.")
-    private int warmUpMillis = 5000;
+    private int warmUpMillis = 10_000;
 
     @Mixin
     private final ProxySecretOptions secretOptions = new ProxySecretOptions();

@@ -38,11 +38,11 @@ import org.jspecify.annotations.Nullable;
 final class ProxyRuntime {
     private static final Duration CLIENT_DRAIN_TIMEOUT = Duration.ofSeconds(5);
 
-    /** The limits on queues and buffers follow from this. They keep under 90 MiB alive: see journal/proxy.md. */
-    private static final long HEAP_BYTES = 128L << 20;
+    /** The limits on queues and buffers follow from this. They keep under 70 MiB alive: see journal/proxy.md. */
+    private static final long HEAP_BYTES = 96L << 20;
 
-    /** A value of the maximum size goes to three replicas at once, and a silent one may hold half of this. */
-    private static final long LARGE_FRAME_LIMIT_BYTES = 48L << 20;
+    /** A value of the maximum size goes to three replicas at once, and a silent one may hold two, which leaves room for the others. */
+    private static final long LARGE_FRAME_LIMIT_BYTES = 34L << 20;
 
     /** A node merges the keys of hundreds of proxies. */
     private static final int MAX_REPORTED_KEY_COUNT = 50;

@@ -64,6 +64,7 @@ public final class RespServer implements AutoCloseable {
 
     private static final int MAX_CHUNK_BYTES = 64 << 10;
     private static final int MIN_CHUNK_BYTES = 4 << 10;
+    private static final int PROXY_MIN_CHUNK_BYTES = 2 << 10;
     /** The connections of a machine that has vanished close within two minutes. */
     private static final int KEEPALIVE_IDLE_SECONDS = 60;
 
@@ -242,11 +243,9 @@ public final class RespServer implements AutoCloseable {
                 .indexOf(channel.eventLoop());
         int connectionCount = state.getConnectionCount().incrementAndGet();
         int sharedBytes = settings.proxy() ? PROXY_SHARED_CHUNK_BYTES : SHARED_CHUNK_BYTES;
-        int chunkBytes =
-                Math.clamp(Integer.highestOneBit(sharedBytes / connectionCount), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
-        channel.config()
-                .setRecvByteBufAllocator(
-                        new AdaptiveRecvByteBufAllocator(MIN_CHUNK_BYTES, MIN_CHUNK_BYTES, chunkBytes));
+        int minBytes = settings.proxy() ? PROXY_MIN_CHUNK_BYTES : MIN_CHUNK_BYTES;
+        int chunkBytes = Math.clamp(Integer.highestOneBit(sharedBytes / connectionCount), minBytes, MAX_CHUNK_BYTES);
+        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(minBytes, minBytes, chunkBytes));
         ClientConnection connection = new ClientConnection(state, commands, channel, loopIndex, chunkBytes);
         connection.getSession().followsSlotMap = clusterPort;
         channel.pipeline().addLast(connection.getSocket());

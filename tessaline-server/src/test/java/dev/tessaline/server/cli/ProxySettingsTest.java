@@ -28,7 +28,7 @@ class ProxySettingsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"--name=p, 5000", "--tls-cert-file=proxy.pem, 500", "--tls-cert-file=proxy.pem --max-clients=600, 600"})
+    @CsvSource({"--name=p, 4096", "--tls-cert-file=proxy.pem, 500", "--tls-cert-file=proxy.pem --max-clients=600, 600"})
     void defaultLimitOnClientsDependsOnTls(String flags, int expectedCount) {
         ProxyOptions options = loadOptions(REQUIRED_FLAGS + " " + flags);
 

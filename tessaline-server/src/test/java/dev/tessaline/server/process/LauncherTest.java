@@ -49,11 +49,31 @@ class LauncherTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"--port 6379, 104m", "--max-clients 10240, 344m", "--max-clients many, 104m"})
+    @CsvSource({"--port 6379, 88m", "--max-clients 10240, 328m", "--max-clients many, 88m"})
     void heapOfAProxyGrowsWithAChosenLimitOnClients(String arguments, String expectedLimit) throws Exception {
+        writeJavaScript("exit 0");
+
         assertThat(runScript(
                         "jvm_options=(); add_proxy_jvm_options %s; echo \"${jvm_options[@]}\"".formatted(arguments)))
                 .contains("-Xmx%s ".formatted(expectedLimit));
+    }
+
+    /** The script stands for a JDK that accepts or refuses the option of Shenandoah. */
+    @ParameterizedTest
+    @CsvSource({
+        "'', 0, -XX:+UseShenandoahGC",
+        "'', 1, -XX:+UseSerialGC",
+        "-XX:+UseSerialGC, 0, -XX:+UseSerialGC",
+        "-XX:+UseG1GC, 0, -XX:+UseG1GC",
+        "-XX:+UseG1GC, 1, -XX:+UseG1GC"
+    })
+    void proxyGetsOneCollectorThatItsJdkHas(String javaOptions, int javaExitCode, String expectedOption)
+            throws Exception {
+        writeJavaScript("exit " + javaExitCode);
+
+        assertThat(runScript("""
+                TESSALINE_JAVA_OPTS='%s'; jvm_options=(); add_proxy_jvm_options
+                printf '%%s\\n' "${jvm_options[@]}" $TESSALINE_JAVA_OPTS | grep 'Use.*GC$' | sort -u""".formatted(javaOptions))).isEqualTo(expectedOption);
     }
 
     /** The JVM refuses to start with two collectors. The options with {@code -XX:-UseZGC} are those of release 0.6.0's manual. */
