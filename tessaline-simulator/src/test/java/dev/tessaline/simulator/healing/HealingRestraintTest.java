@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The faults, limits and commands under which healing must move nothing. */
 @Tag("slow")
@@ -213,6 +214,28 @@ class HealingRestraintTest {
         scenario.assertNothingMoves(LONG_WAIT);
         assertThat(scenario.listWaitReasons()).containsExactly(HealingWait.CONCURRENCY_LIMIT);
         scenario.verifyFinalState();
+    }
+
+    /** The spare takes the tokens of a joiner, and so must receive their ranges from the rack's other node. */
+    @Test
+    @ExpectedToFail(
+            value = "A rebuild counts against the concurrency limit although it waits for the dead node",
+            withExceptions = AssertionError.class)
+    void concurrencyLimitAdmitsTheNodeThatARebuildWaitsFor() {
+        HealingScenario scenario = new HealingScenario(
+                3, TokenScheme.GROUPED, new HealingSettings(DELAY, STOP_DELAY, REMOVAL_DELAY, 1, 3));
+        List<SimulatedNode> spares = List.of(scenario.addSpare(0), scenario.addSpare(0));
+        spares.forEach(scenario::blockTransfers);
+        SimulatedNode joiner = scenario.cluster.join("a4");
+        scenario.cluster.runUntil("a4 is known", () -> getState(scenario.ownerC, joiner) == NodeState.JOINING);
+        joiner.retire();
+        scenario.cluster.runUntil("a4 is excluded", () -> getState(scenario.ownerC, joiner) == NodeState.OUT);
+
+        scenario.ownerA.retire();
+        scenario.cluster.getNetwork().heal();
+        scenario.cluster.runFor(LONG_WAIT);
+
+        assertThat(scenario.listWaitReasons()).doesNotContain(HealingWait.CONCURRENCY_LIMIT);
     }
 
     @Test
