@@ -85,7 +85,7 @@ handoff of the same range in another rack.
 
 Before step 3, A aborts by writing an entry without a pending process. It does so if J has restarted, is no longer the
 target (a cancelled join or leave), reports that it cannot store, or has been silent or unwilling for 5 s. J
-gives up if A departs or answers with neither the role nor the grant.
+gives up if A departs or answers with neither the role nor the grant, or if five snapshots of one handoff have been rejected.
 
 J **cannot store** while its disk refuses writes, or after its stores have hung for 5 s. It then gives up at once, and no owner
 starts another handoff to it. To receive again, it needs a tenth more free space than the failed
@@ -204,7 +204,7 @@ X deletes its copy once S votes, as after any move, and then publishes SPARE. An
 If S's disk stays full, S gossips that it **yields**, and is then replaced like X, without a further delay.
 
 One of the first three NORMAL members removes an OUT or SPARE member that stays DOWN and fails its probes. That gives up the member's copies, so a voting owner of every range
-in every rack must consent. It does so if its descriptor has no claim and does not name the member.
+in every rack must consent. It does so if its descriptor has no claim and does not name the member. A poll that lacks answers is repeated at once, for as long as it gains some.
 
 ## Recovery with data loss
 

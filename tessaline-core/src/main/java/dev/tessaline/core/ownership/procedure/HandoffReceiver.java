@@ -21,6 +21,12 @@ import dev.tessaline.core.ring.NodeId;
 
 /** The new owner's side of a handoff: becoming PENDING, merging the snapshot (step 2) and taking the role (step 4). */
 final class HandoffReceiver implements RangeProcedure {
+    /**
+     * A copy that was prepared from a clone of the owner can predate the owner's purges. It takes stores and cannot be erased,
+     * so every snapshot is rejected until the receiver gives up, and prepares the copy anew for the next handoff.
+     */
+    private static final int MAX_FAILED_SNAPSHOT_COUNT = 5;
+
     private final OwnershipContext context;
     private final RangeClient client;
     private final OwnerLocator locator;
@@ -50,7 +56,7 @@ final class HandoffReceiver implements RangeProcedure {
     public void reconcileRange(LocalRange range) {
         if (range.getStage() == Stage.RECEIVING
                 && range.isLocalProcessPending()
-                && !context.store().isStoring()) {
+                && (!context.store().isStoring() || range.getWork().failedSnapshotCount >= MAX_FAILED_SNAPSHOT_COUNT)) {
             // From now on it refuses stores, and coordinators no longer count it. After RECEIVED, the owner may have
             // granted the range.
             range.setStage(Stage.NONE);
@@ -106,6 +112,7 @@ final class HandoffReceiver implements RangeProcedure {
     private void mergeSnapshot(LocalRange range, RangeReport ownerReport) {
         Witness owner = new Witness(context.rack(), range.getEntry(), true);
         if (puller.hasLostSource(range, MoveKind.HANDOFF_IN)) {
+            range.getWork().failedSnapshotCount++;
             range.getWork().resetPulls(MoveKind.HANDOFF_IN);
         } else if (!range.getWork().getPulls(MoveKind.HANDOFF_IN).isEmpty()) {
             if (puller.awaitPulls(range, MoveKind.HANDOFF_IN)) {

@@ -45,6 +45,9 @@ public final class RangeWork {
     /** Whether the store is ready for a handoff under the present entry, once the range is no longer discarding. */
     public boolean copyPrepared;
 
+    /** How many snapshots of the handoff under the present entry have failed. */
+    public int failedSnapshotCount;
+
     public boolean recoveryRequested;
 
     /** The process of each member as of the latest request for a recovery. */
@@ -66,6 +69,7 @@ public final class RangeWork {
         sender = other.sender;
         aborts = other.aborts;
         copyPrepared = other.copyPrepared;
+        failedSnapshotCount = other.failedSnapshotCount;
         recoveryRequested = other.recoveryRequested;
         recoveryProcesses = other.recoveryProcesses;
 
@@ -170,6 +174,7 @@ public final class RangeWork {
     /** Drops everything that was asked, transferred or timed under the previous entry of the local rack. */
     void resetForNewEntry() {
         copyPrepared = false;
+        failedSnapshotCount = 0;
         if (takeover == TakeoverState.Unclaimed.FINISHING) {
             takeover = TakeoverState.Unclaimed.IDLE;
         }
