@@ -11,10 +11,12 @@ import dev.tessaline.server.exchange.TransferSettings;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,6 +25,8 @@ import picocli.CommandLine.Option;
 abstract class ExchangeCommand implements Callable<Integer> {
     /** The file name that denotes standard input or standard output. */
     static final Path STANDARD_STREAM = Path.of("-");
+
+    static final int DEFAULT_CONNECTION_COUNT = 8;
 
     private static final int MAX_CONNECTION_COUNT = 256;
     private static final int FURTHER_HOST_TIMEOUT_MILLIS = 2000;
@@ -40,9 +44,8 @@ abstract class ExchangeCommand implements Callable<Integer> {
     @Option(
             names = "--connections",
             paramLabel = "COUNT",
-            defaultValue = "8",
-            description = "Parallel connections. Default: ${DEFAULT-VALUE}.")
-    private int connectionCount;
+            description = "Parallel connections. Default: 8, and for import 8 per host, up to 32.")
+    private @Nullable Integer requestedConnectionCount;
 
     @Mixin
     private final ConnectionOptions connectionOptions = new ConnectionOptions();
@@ -55,8 +58,14 @@ abstract class ExchangeCommand implements Callable<Integer> {
 
     abstract void transferRecords(TransferSettings settings, TransferProgress progress) throws InterruptedException;
 
+    int getDefaultConnectionCount(int hostCount) {
+        return DEFAULT_CONNECTION_COUNT;
+    }
+
     @Override
     public final Integer call() throws InterruptedException {
+        int connectionCount =
+                Objects.requireNonNullElse(requestedConnectionCount, getDefaultConnectionCount(addresses.size()));
         NodeOptions.checkRange("--connections", connectionCount, 1, MAX_CONNECTION_COUNT);
         TransferSettings settings = new TransferSettings(
                 addresses, connectionOptions.createSettings(), connectionCount, new ClusterIdentity());

@@ -33,6 +33,12 @@ final class ImportCommand extends ExchangeCommand {
         super("Imported");
     }
 
+    /** A connection awaits each window of replies, so a host needs several to stay busy. The limit bounds the heap for large values. */
+    @Override
+    int getDefaultConnectionCount(int hostCount) {
+        return DEFAULT_CONNECTION_COUNT * Math.min(hostCount, 4);
+    }
+
     @Override
     void transferRecords(TransferSettings settings, TransferProgress progress) throws InterruptedException {
         requireCurrentRelease(settings);
