@@ -6,6 +6,7 @@ release of their time; [the manual](../README.md) describes the present one. [bu
 ## Membership and ownership
 
 - [Gossip digests](gossip-digests.md)
+- [1,000 processes with independent tokens](independent-tokens-at-scale.md)
 - [Failure detection](failure-detection.md)
 - [One table of evidence on peers](peer-table.md)
 - [One identity per node, one cluster per node](identity.md)
