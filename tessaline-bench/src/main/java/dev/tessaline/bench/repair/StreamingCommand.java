@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,6 +29,9 @@ import picocli.CommandLine.Option;
 public class StreamingCommand extends RepairBenchmark implements Callable<Integer> {
     private static final Duration WARM_UP_DURATION = Duration.ofSeconds(10);
     private static final Duration BASELINE_DURATION = Duration.ofSeconds(5);
+
+    /** A node compacts an erased range within 20 s. Until that has ended, it would stream the range instead of importing it. */
+    private static final Duration MIN_DELAY_BEFORE_LEAVE = Duration.ofSeconds(40);
 
     @Mixin
     final WorkloadOptions workload = new WorkloadOptions(Workload.createFleet(300_000));
@@ -57,7 +61,7 @@ public class StreamingCommand extends RepairBenchmark implements Callable<Intege
             throws IOException, InterruptedException {
         NodeProcess owner = getNodeWithoutClients(nodes);
         for (double rate : rates) {
-            prepareMove(nodes, generator, rate);
+            prepareMove(nodes, generator, rate, Duration.ZERO);
             NodeProcess joiner = nodes.addNode(owner.getRack());
             if (replace) {
                 joiner.setOption("--replace", owner.getName());
@@ -90,7 +94,7 @@ public class StreamingCommand extends RepairBenchmark implements Callable<Intege
 
     private static void measureLeave(LocalCluster nodes, Move leave, double dataBytes)
             throws IOException, InterruptedException {
-        prepareMove(nodes, leave.generator, leave.rate);
+        prepareMove(nodes, leave.generator, leave.rate, MIN_DELAY_BEFORE_LEAVE);
         AdminCommand command = nodes.startCommand(leave.source, "leave");
         leave.waitForFirstByte();
         leave.waitForEnd(status -> status.findNode(leave.source.getName()).isEmpty());
@@ -101,7 +105,7 @@ public class StreamingCommand extends RepairBenchmark implements Callable<Intege
     }
 
     /** The comparisons and compactions that follow a move are not a part of the next one, so their cost is printed apart. */
-    private static void prepareMove(LocalCluster nodes, LoadGenerator generator, double rate)
+    private static void prepareMove(LocalCluster nodes, LoadGenerator generator, double rate, Duration minDelay)
             throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         long startCpuNanos = nodes.getCpuNanos();
@@ -110,6 +114,7 @@ public class StreamingCommand extends RepairBenchmark implements Callable<Intege
         System.out.printf(
                 "Comparisons and compactions: %.1f s, and %.1f s of CPU%n",
                 (System.nanoTime() - startNanos) / 1e9, (nodes.getCpuNanos() - startCpuNanos) / 1e9);
+        TimeUnit.NANOSECONDS.sleep(startNanos + minDelay.toNanos() - System.nanoTime());
         evictPageCache(nodes.getDirectory());
         if (rate > 0) {
             generator.warmUp(new Pacing.OpenLoop(rate), WARM_UP_DURATION);
