@@ -123,6 +123,7 @@ Most of these calls were on keys that also get reports, which are not forwarded.
 
 That run passed, on commit 7bbf5808 with twelve shared vCPUs and tmpfs, and with no change to forwarding or the audit. All 7,443,117 calls had a legal order. At the intact nodes 96 lost a race, and no other call failed.
 So the earlier failures probably came from the lack of CPU time. Each spare cloned its data, and there were three copies 23-76 s after each death.
+A second run, on commit f0b11534, passed too, with 7,447,009 calls, 35 lost races and 23-36 s.
 
 ## The rules of 0.7.0
 

@@ -87,6 +87,19 @@ The threads' CPU time does not support the suspicion against cleanup compactions
 In a profile of two nodes without a warm-up, a fifth of the control loop's samples were in `SlotAssigner`, and a sixth in `RangeCommitter`. No lower rate reduces those. The objective also permits a p99 of 10 ms, which is twice a usual one of 5 ms.
 So the next measurement should use the command in [measurements.md](measurements.md#latency-in-many-moves-at-once), and also `--latency-objective-ms 0`.
 
+### Five joins and two leaves on a quiet machine
+
+Six nodes of two cores ran on tmpfs, on commit be7e1fe6; [performance.md](../docs/performance.md#joins-and-leaves) has the command. Their closed-loop peak was 948,000/s, and one search found 359,000/s at a p99 of 10 ms. The load was 70% of the latter.
+The host withheld under 0.3% of the CPU time in both runs, and no request failed.
+
+| Steady p99 | p99 per 10 s, in ms; the moves begin in the fourth | Worst window | Worst second |
+|---|---|---|---|
+| 5.4 ms | 4.9, 4.4, 4.5, 9.1, 14, 9.6, 5.6, 4.2 | 2.55 times | 20 ms |
+| 5.4 ms | 4.5, 4.2, 5.5, 10, 12, 8.0, 4.6, 3.5 | 2.30 times | 16 ms |
+
+**The target of 1.5 is missed.** p99 is high only during the 29 s of transfers, and not while the joiners warm up or afterwards with nine nodes. The busiest node then used 1.85 of its two cores, against 1.69 before.
+The default objective of 10 ms is already 1.85 times this steady p99, so the pacing does not aim for the target. Whether `--latency-objective-ms 0` reaches it was not measured.
+
 ## Still open
 
 - Coordinators and proxies that neither send nor receive have no say in the rate, so the objective is not measured at the client.
