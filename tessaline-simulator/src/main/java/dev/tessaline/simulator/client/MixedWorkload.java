@@ -405,14 +405,17 @@ final class MixedWorkload {
             });
         }
 
-        /** A call may wait behind a batch at a silent home for half of its timeout, and only then sends its query. */
+        /**
+         * A call may wait behind a batch at a silent home for half of its timeout, and then behind others. Its limit still
+         * precedes every timeout of a query, which comes at 2/3 at a coordinator and 1/32 earlier at a home.
+         */
         private long getEarlyReplyLimitNanos(SimulatedNode coordinator, long startNanos) {
             long timeoutNanos = nodes.getSettings()
                     .protocol()
                     .replication()
                     .requestTimeout()
                     .toNanos();
-            return timeoutNanos / 2 + (workload.hasWaitedForHome(coordinator, key, startNanos) ? timeoutNanos / 16 : 0);
+            return timeoutNanos / 2 + (workload.hasWaitedForHome(coordinator, key, startNanos) ? timeoutNanos / 8 : 0);
         }
     }
 }
