@@ -16,7 +16,9 @@ readonly MIN_DIRECT_MIB=384
 # The client chooses the size of its TLS records. A waiting connection holds a decrypted one, and a buffer for two more.
 readonly TLS_CONNECTION_KIB=64
 readonly DEFAULT_MAX_CLIENTS=10000
-readonly PROXY_HEAP_MIB=88
+readonly PROXY_HEAP_MIB=92
+# TLS needs more memory beside the heap, and its default limit on clients is lower.
+readonly TLS_PROXY_HEAP_MIB=84
 readonly PROXY_CLIENT_HEAP_KIB=24
 # With less, allocation outruns a concurrent collector under load.
 readonly MIN_CONCURRENT_HEAP_MIB=384
@@ -171,10 +173,11 @@ add_proxy_collector_options() {
 # Appends to the array jvm_options. $@: the arguments of `proxy`. The heap limit keeps the process within 256 MB,
 # unless the operator chooses a limit on clients.
 add_proxy_jvm_options() {
-  local client_count
+  local client_count heap_mib=$PROXY_HEAP_MIB
   client_count=$(get_setting max-clients "$@")
   [[ $client_count =~ ^[0-9]{1,10}$ ]] || client_count=0
-  jvm_options+=("-Xmx$((PROXY_HEAP_MIB + (10#$client_count * PROXY_CLIENT_HEAP_KIB >> 10)))m")
+  [[ -z $(get_setting tls-cert-file "$@") ]] || heap_mib=$TLS_PROXY_HEAP_MIB
+  jvm_options+=("-Xmx$((heap_mib + (10#$client_count * PROXY_CLIENT_HEAP_KIB >> 10)))m")
   jvm_options+=("-XX:MaxDirectMemorySize=$((MIN_DIRECT_MIB + $(get_tls_buffer_mib "$@")))m")
   jvm_options+=(-XX:+ExitOnOutOfMemoryError -Xlog:async -XX:AsyncLogBufferSize=512k)
   jvm_options+=(-XX:CICompilerCount=2)

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class ProxyRuntime {
     private static final Duration CLIENT_DRAIN_TIMEOUT = Duration.ofSeconds(5);
 
-    /** The limits on queues and buffers follow from this. They keep under 70 MiB alive: see journal/proxy.md. */
+    /** The limits on queues and buffers follow from this. They keep under 80 MiB alive: see journal/proxy.md. */
     private static final long HEAP_BYTES = 96L << 20;
 
     /** A value of the maximum size goes to three replicas at once, and a silent one may hold two, which leaves room for the others. */

@@ -49,7 +49,12 @@ class LauncherTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"--port 6379, 88m", "--max-clients 10240, 328m", "--max-clients many, 88m"})
+    @CsvSource({
+        "--port 6379, 92m",
+        "--max-clients 10240, 332m",
+        "--max-clients many, 92m",
+        "--tls-cert-file proxy.pem, 84m"
+    })
     void heapOfAProxyGrowsWithAChosenLimitOnClients(String arguments, String expectedLimit) throws Exception {
         writeJavaScript("exit 0");
 
