@@ -5,11 +5,13 @@ import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.PendingRange;
+import dev.tessaline.core.ring.SlotReport;
 import dev.tessaline.core.ring.TokenMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +20,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes one {@link SlotMap}. The result is a pure function of the inputs, so nodes with the same view give clients the same
+ * Computes {@link SlotMap}s. The result is a pure function of the inputs, so nodes with the same view give clients the same
  * map.
  *
  * <p>First, the slots are spread evenly over the nodes that hold them now, whatever their relative latency. A holder is passed over if
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Then each node that is less fit than another holder releases a part of its slots. A change of relative latency therefore moves few
  * other slots, and two nodes that disagree about a third do not redirect a client to each other.
+ *
+ * <p>In a large cluster some member's share changes all the time, and every node with clients follows it. So the first step is
+ * repeated only when its own inputs change. Not thread-safe.
  */
 final class SlotAssigner {
     /** A client whose map named only one node would know no other node to reload it from. */
@@ -41,45 +46,66 @@ final class SlotAssigner {
     private static final int[] SECOND_ORDER = shuffleChunks(2);
 
     private final Map<NodeId, Assignee> nodes = new LinkedHashMap<>();
-    private final Map<List<Assignee>, SlotPool> poolsByHolders = new LinkedHashMap<>();
     private final SlotPool[] poolBySlot = new SlotPool[KeyTokens.SLOT_COUNT];
     private final Assignee[] nodeBySlot = new Assignee[KeyTokens.SLOT_COUNT];
-
-    private SlotAssigner(List<SlotCandidate> candidates) {
-        candidates.forEach(candidate -> nodes.put(candidate.member().id(), new Assignee(candidate)));
-    }
+    private Assignee[] usualNodeBySlot = {};
+    private TokenMap tokenMap = TokenMap.EMPTY;
+    private List<RackHolders> racks = List.of();
 
     /** Assigns every slot to one of the available {@code candidates}, of which there must be one. */
-    static SlotMap assignSlots(TokenMap tokenMap, List<SlotCandidate> candidates) {
-        SlotAssigner assigner = new SlotAssigner(candidates);
-        assigner.findHolders(tokenMap);
-        assigner.selectCoordinators();
-        assigner.distributeSlots(
-                assigner.poolsByHolders.values(), assigner.poolBySlot, FIRST_ORDER, Assignee::getWeight);
-        assigner.relieveDegradedNodes();
-        assigner.limitLargestNode();
-        return new SlotMap(Arrays.stream(assigner.nodeBySlot)
-                .map(node -> node.candidate.member())
-                .toList());
+    SlotMap assignSlots(TokenMap newTokenMap, List<SlotCandidate> candidates) {
+        boolean tokenMapChanged = racks.isEmpty() || !newTokenMap.equals(tokenMap);
+        if (tokenMapChanged) {
+            tokenMap = newTokenMap;
+            List<PendingRange> pendingRanges = tokenMap.getPendingRanges();
+            racks = IntStream.range(0, Member.RACK_COUNT)
+                    .mapToObj(rack -> new RackHolders(tokenMap, pendingRanges, rack))
+                    .toList();
+        }
+        if (tokenMapChanged || !hasSameHolders(candidates)) {
+            assignUsualSlots(candidates);
+        }
+        Iterator<SlotCandidate> remainingCandidates = candidates.iterator();
+        nodes.values().forEach(node -> node.resetToUsualSlots(remainingCandidates.next()));
+        System.arraycopy(usualNodeBySlot, 0, nodeBySlot, 0, nodeBySlot.length);
+        relieveDegradedNodes();
+        limitLargestNode();
+        return new SlotMap(
+                Arrays.stream(nodeBySlot).map(node -> node.candidate.member()).toList());
     }
 
-    private void findHolders(TokenMap tokenMap) {
-        List<PendingRange> pendingRanges = tokenMap.getPendingRanges();
-        List<RackHolders> racks = IntStream.range(0, Member.RACK_COUNT)
-                .mapToObj(rack -> new RackHolders(tokenMap, pendingRanges, rack))
-                .toList();
+    private boolean hasSameHolders(List<SlotCandidate> candidates) {
+        List<Assignee> previousNodes = List.copyOf(nodes.values());
+        return candidates.size() == previousNodes.size()
+                && IntStream.range(0, candidates.size())
+                        .allMatch(index -> previousNodes.get(index).holdsSameSlots(candidates.get(index)));
+    }
+
+    private void assignUsualSlots(List<SlotCandidate> candidates) {
+        nodes.clear();
+        candidates.forEach(candidate -> nodes.put(candidate.member().id(), new Assignee(candidate, nodes.size())));
+        Collection<SlotPool> pools = createPools();
+        selectCoordinators(pools);
+        distributeSlots(pools, poolBySlot, FIRST_ORDER, node -> node.weight);
+        nodes.values().forEach(node -> node.usualSlotCount = node.slotCount);
+        usualNodeBySlot = nodeBySlot.clone();
+    }
+
+    private Collection<SlotPool> createPools() {
+        Map<List<Assignee>, SlotPool> poolsByHolders = new LinkedHashMap<>();
         List<Assignee> allNodes = List.copyOf(nodes.values());
         for (int slot = 0; slot < KeyTokens.SLOT_COUNT; slot++) {
-            List<Assignee> holders = listHolders(racks, slot);
+            List<Assignee> holders = listHolders(slot);
             if (holders.isEmpty()) {
                 holders.add(pickNode(allNodes, slot));
             }
             poolBySlot[slot] = poolsByHolders.computeIfAbsent(holders, SlotPool::new);
             poolBySlot[slot].slotCount++;
         }
+        return List.copyOf(poolsByHolders.values());
     }
 
-    private List<Assignee> listHolders(List<RackHolders> racks, int slot) {
+    private List<Assignee> listHolders(int slot) {
         double minCoverage = 0;
         for (RackHolders rack : racks) {
             minCoverage = Math.max(minCoverage, MIN_RELATIVE_COVERAGE * rack.getCoverage(slot));
@@ -98,16 +124,17 @@ final class SlotAssigner {
         return holders;
     }
 
-    private void selectCoordinators() {
-        for (SlotPool pool : poolsByHolders.values()) {
+    private void selectCoordinators(Collection<SlotPool> pools) {
+        pools.forEach(pool -> pool.holders.forEach(holder -> holder.pools.add(pool)));
+        int[] sharedSlotCounts = new int[nodes.size()];
+        nodes.values().forEach(node -> node.findPartners(sharedSlotCounts));
+        for (SlotPool pool : pools) {
+            List<Assignee> partners = new ArrayList<>();
             for (Assignee holder : pool.holders) {
-                pool.holders.forEach(other -> holder.sharedSlotCounts.merge(other, pool.slotCount, Integer::sum));
+                if (holder.hasPartnerIn(pool)) {
+                    partners.add(holder);
+                }
             }
-        }
-        for (SlotPool pool : poolsByHolders.values()) {
-            List<Assignee> partners = pool.holders.stream()
-                    .filter(holder -> pool.holders.stream().anyMatch(holder::isPartner))
-                    .toList();
             pool.coordinators = partners.isEmpty() ? pool.holders : partners;
         }
     }
@@ -129,7 +156,6 @@ final class SlotAssigner {
     }
 
     private void relieveDegradedNodes() {
-        nodes.values().forEach(node -> node.usualSlotCount = node.slotCount);
         List<Assignee> fitNodes = selectFitNodes(nodes.values());
         Map<List<Assignee>, SlotPool> poolsByReceivers = new LinkedHashMap<>();
         @Nullable SlotPool[] releasedSlots = new SlotPool[KeyTokens.SLOT_COUNT];
@@ -152,30 +178,33 @@ final class SlotAssigner {
                 poolsByReceivers.values(),
                 releasedSlots,
                 SECOND_ORDER,
-                node -> node.getWeight() * Math.max(1.0, node.getShare()));
+                node -> node.weight * Math.max(1.0, node.share));
     }
 
     /** Shares are relative, so if all holders are degraded, all serve. */
     private static double computeKeptFraction(Assignee node, List<Assignee> holders) {
-        int maxShare = getMaxShare(holders);
-        if (!node.candidate.available()) {
+        if (node.share == SlotCandidate.UNAVAILABLE) {
             return 0;
         }
-        return maxShare == 0 ? 1 : (double) node.getShare() / maxShare;
+        if (node.share == SlotReport.FULL_SHARE) {
+            return 1;
+        }
+        int maxShare = getMaxShare(holders);
+        return maxShare == 0 ? 1 : (double) node.share / maxShare;
     }
 
     /** Returns the nodes that have a share, or else those that are available. */
     private static List<Assignee> selectFitNodes(Collection<Assignee> candidates) {
         int minShare = Math.min(1, getMaxShare(candidates));
         List<Assignee> fitNodes = new ArrayList<>(candidates);
-        fitNodes.removeIf(node -> node.getShare() < minShare);
+        fitNodes.removeIf(node -> node.share < minShare);
         return fitNodes;
     }
 
     private static int getMaxShare(Collection<Assignee> candidates) {
         int maxShare = 0;
         for (Assignee node : candidates) {
-            maxShare = Math.max(maxShare, node.getShare());
+            maxShare = Math.max(maxShare, node.share);
         }
         return maxShare;
     }

@@ -47,6 +47,7 @@ public final class SlotHints {
     private final BooleanSupplier hasClients;
     private final Runnable settlementListener;
     private final NodeAddress localAddress;
+    private final SlotAssigner assigner = new SlotAssigner();
     private final ConnectionDrain drain = new ConnectionDrain();
     /** The last values of the local slots, the present one last. */
     private final Deque<BitSet> localSlotHistory = new ArrayDeque<>();
@@ -179,7 +180,7 @@ public final class SlotHints {
         drainingPeers.recordReplacedCandidates(candidates, clock.getTimeNanos());
         candidates = newCandidates;
         topology = null;
-        SlotMap newMap = SlotAssigner.assignSlots(inputs.cluster().getTokenMap(), candidates);
+        SlotMap newMap = assigner.assignSlots(inputs.cluster().getTokenMap(), candidates);
         BitSet localSlots = newMap.findSlots(inputs.localId());
         if (!localSlots.equals(localSlotHistory.peekLast())) {
             if (localSlotHistory.size() == RECENT_CHANGE_COUNT) {

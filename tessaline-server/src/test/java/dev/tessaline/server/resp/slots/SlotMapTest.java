@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.DoubleAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -32,14 +33,15 @@ class SlotMapTest {
 
     /** {@code reports} is keyed by the index in {@code members}. */
     private static SlotMap computeSlotMap(List<Member> members, Map<Integer, SlotReport> reports) {
-        return SlotAssigner.assignSlots(
-                TokenMap.of(members),
-                IntStream.range(0, members.size())
-                        .mapToObj(index -> new SlotCandidate(
-                                members.get(index),
-                                reports.getOrDefault(index, SlotReport.getDefault(members.get(index))),
-                                true))
-                        .toList());
+        return new SlotAssigner()
+                .assignSlots(
+                        TokenMap.of(members),
+                        IntStream.range(0, members.size())
+                                .mapToObj(index -> new SlotCandidate(
+                                        members.get(index),
+                                        reports.getOrDefault(index, SlotReport.getDefault(members.get(index))),
+                                        true))
+                                .toList());
     }
 
     private static SlotReport createReport(int share) {
@@ -64,6 +66,35 @@ class SlotMapTest {
                     (range, target) -> share.add(target.equals(node.id()) ? range.getRingFraction() : 0));
         }
         return share.sum();
+    }
+
+    /** Nodes have seen different sequences of reports, and must still give clients the same map. */
+    @Test
+    void mapDoesNotDependOnEarlierInputs() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<Member> members = new TestClusterView(10).getMembers();
+        List<SlotCandidate> candidates = new ArrayList<>();
+        members.forEach(member -> candidates.add(new SlotCandidate(member, SlotReport.SERVING, true)));
+        TokenMap tokenMap = TokenMap.of(members);
+        SlotAssigner reusedAssigner = new SlotAssigner();
+
+        for (int step = 0; step < 40; step++) {
+            int index = random.nextInt(1, candidates.size());
+            Member member = candidates.get(index).member();
+            SlotReport report = candidates.get(index).report();
+            switch (step % 4) {
+                case 0 -> member = member.withState(NodeState.LEAVING);
+                case 1 -> report = new SlotReport(report.share(), List.of(0, random.nextInt(KeyTokens.SLOT_COUNT)));
+                default -> report = new SlotReport(random.nextInt(SlotReport.FULL_SHARE), report.missingBounds());
+            }
+            candidates.set(index, new SlotCandidate(member, report, random.nextInt(4) > 0));
+            tokenMap = tokenMap.withMember(member);
+
+            assertThat(reusedAssigner.assignSlots(tokenMap, candidates).getRuns())
+                    .as("step %d", step)
+                    .isEqualTo(
+                            new SlotAssigner().assignSlots(tokenMap, candidates).getRuns());
+        }
     }
 
     @ParameterizedTest
