@@ -82,10 +82,16 @@ public final class FileSource {
         files.listTableFiles(Callback.of(onListed, _ -> reply.accept(new FileList(Status.FAILED))));
     }
 
-    /** One snapshot is created at a time. A request for another id waits for that, and then replaces it. */
+    /**
+     * One snapshot exists at a time. A request for another id waits until it is deleted, or unused for a request timeout.
+     * Two receivers would otherwise each replace the other's snapshot before its first use, for ever.
+     */
     private FileList findOrCreateSnapshot(SnapshotId id) {
+        if (!id.equals(snapshotId) && isSnapshotInUse()) {
+            return new FileList(Status.PENDING);
+        }
         lastRequestNanos = context.getTimeNanos();
-        if (!id.equals(snapshotId) && snapshot.status() != Status.PENDING) {
+        if (!id.equals(snapshotId)) {
             snapshotId = id;
             snapshot = new FileList(Status.PENDING);
             files.createSnapshot(Callback.of(
@@ -95,7 +101,15 @@ public final class FileSource {
         return snapshot;
     }
 
+    private boolean isSnapshotInUse() {
+        long idleNanos = context.getTimeNanos() - lastRequestNanos;
+        return snapshot.status() == Status.PENDING
+                || (snapshotId != null
+                        && idleNanos < context.settings().requestTimeout().toNanos());
+    }
+
     private void finishSnapshot(SnapshotId id, FileList result) {
+        lastRequestNanos = context.getTimeNanos();
         snapshot = result;
         scheduleExpiry(id);
     }
