@@ -57,5 +57,12 @@ That was not all of it: [the final runs](twice-valkey.md#the-second-attempt) sti
 ## On nodes of 4 cores
 
 At 1,000,000 requests/s with `--memory 8g`, each node paused about every 1.2 s, for 2.3 ms at the median and 7.7 at most, and had no marking cycle after its start.
-**We did not time the pools against allocation there.** Our one run of the pools on that machine type lost most of its CPU time to other tenants. Against 0.6.0, the peak is now 22-38% higher; G1 alone had given 24% on another host, with another generator.
-So the gain on 4 cores may be well below that on one. The commit thread, and cache lines that move between cores, were not part of the measurements above.
+The change, 64f3cb0c, later ran beside its parent, each on three nodes of 4 cores with 1 M keys on tmpfs, and with a generator on 4 more. They swapped CPUs after each run.
+
+| | Pools | Allocation | Ratio |
+|---|---|---|---|
+| Closed loop of 10 s, thousand requests/s | 706, 1,040, 545 | 897, 1,265, 648 | **1.27, 1.22, 1.19** |
+| CPU per request there, µs | 13.6, 9.5, 17.3 | 10.2, 7.9, 13.7 | 0.75, 0.83, 0.79 |
+| p99 at 700,000/s for 6 s, ms | 13.5, 5.9, overloaded | Overloaded, 6.0, overloaded | |
+
+So the change stays. The first run had 6% steal time, and the third was slow for both without any. We cannot explain why the first cluster with allocation fell behind at 78% of its peak.

@@ -79,3 +79,19 @@ An earlier change stays: the data loop's lookup in RocksDB's memory is skipped, 
 - **A compaction of level 0 when reads dominate.** It would save at most the probes, and each such compaction rewrites the level below.
 - **A read of only one replica's tables.** The second replica reads a block only to confirm a version. If each of the two had applied the other's change log beyond that one's checkpoint, their tables would be known to agree
   on every key that neither log has. That would halve the cost of a `GET`. But it makes reads depend on the cursors of repair, through loads, clones and bad blocks.
+
+## On a disk, and the number of malloc arenas
+
+Nodes are limited to [two malloc arenas](transfers.md), which could make the threads that read tables wait for each other. So two clusters of three 4-core nodes ran side by side on one virtual disk, with `MALLOC_ARENA_MAX` of 2 and of 32,
+which is the default for 4 cores. They had `--memory 1g` and 3 M keys, about five times their storage memory, and swapped CPUs after each run. Closed loops kept 1,024 requests in flight. No request failed, and the checker found no violation.
+
+| Three runs | Two arenas | 32 |
+|---|---|---|
+| Uniform reads for 8 s, thousand/s | 111, 101, 88 | 99, 110, 87 |
+| CPU per read, µs | 97, 105, 127 | 109, 97, 128 |
+| Overwrites for 10 s, thousand/s | 69, 84, 79 | 69, 86, 79 |
+| CPU per overwrite, µs | 116, 107, 98 | 111, 105, 95 |
+
+The difference in the reads follows the CPUs, and not the setting. Overwrites cost 1-5% more with two arenas, at the same rate, so the limit stays. Nodes of more than 4 cores were not measured.
+
+Reads took 10.6-11.1 of the 12 cores, so the CPUs limit them on a disk too. Overwrites took 7.7-9.0, and their phase is too short to include the compactions of a full store.
