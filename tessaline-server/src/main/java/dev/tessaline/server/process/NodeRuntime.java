@@ -38,6 +38,7 @@ import dev.tessaline.server.transport.NettyEventLoop;
 import dev.tessaline.server.transport.PeerNetwork;
 import dev.tessaline.server.transport.PeerNetworkSettings;
 import dev.tessaline.server.transport.PeerNetworkSettings.Tls;
+import dev.tessaline.server.transport.TurnPacer;
 import io.netty.handler.ssl.SslContext;
 import java.io.File;
 import java.io.IOException;
@@ -118,7 +119,10 @@ final class NodeRuntime {
                 new NodeWarmUpTarget(options.getDataDirectory().resolve("warm-up"), File::getUsableSpace),
                 options.getMaxWarmUpDuration(),
                 log));
-        loops = new EventLoops(options.getDataLoopCount(), fatalErrorHandler);
+        loops = new EventLoops(
+                options.getDataLoopCount(),
+                TurnPacer.chooseIndependentTurn(options.getDataLoopCount()),
+                fatalErrorHandler);
         resources.add(loops::close);
         localProcess = new LocalProcess(seedSource.nextLong(), storage::getDurablePosition);
         network = new PeerNetwork(networkSettings, loops, localProcess, metrics);

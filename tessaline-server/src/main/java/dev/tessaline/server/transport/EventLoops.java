@@ -8,6 +8,7 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -25,15 +26,24 @@ public final class EventLoops implements AutoCloseable {
     private final NettyEventLoop controlLoop;
     private final List<NettyEventLoop> dataLoops;
 
-    /** Creates the loops. {@code fatalErrorHandler} receives what a task throws, and should stop the process. */
     public EventLoops(int dataLoopCount, Consumer<Throwable> fatalErrorHandler) {
+        this(dataLoopCount, TurnPacer.DEFAULT_INDEPENDENT_TURN, fatalErrorHandler);
+    }
+
+    /**
+     * Creates the loops.
+     *
+     * @param independentTurn the {@linkplain TurnPacer minimum turn} while clients send independently of their replies
+     * @param fatalErrorHandler receives what a task throws, and should stop the process
+     */
+    public EventLoops(int dataLoopCount, Duration independentTurn, Consumer<Throwable> fatalErrorHandler) {
         controlGroup = createGroup("control", 1);
         dataGroup = createGroup("data", dataLoopCount);
         proxyHandshakes = new HandshakeExecutor(Math.ceilDiv(dataLoopCount, 2), dataGroup);
-        controlLoop = new NettyEventLoop(controlGroup.next(), fatalErrorHandler);
+        controlLoop = new NettyEventLoop(controlGroup.next(), independentTurn, fatalErrorHandler);
         dataLoops = Stream.generate(dataGroup::next)
                 .limit(dataLoopCount)
-                .map(loop -> new NettyEventLoop(loop, fatalErrorHandler))
+                .map(loop -> new NettyEventLoop(loop, independentTurn, fatalErrorHandler))
                 .toList();
         // Netty starts a thread for its first task, and it would inherit the CPUs and the priority of the submitter.
         dataLoops.forEach(loop -> loop.getNettyLoop().submit(() -> {}).syncUninterruptibly());

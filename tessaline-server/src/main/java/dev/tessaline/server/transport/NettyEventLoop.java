@@ -14,10 +14,12 @@ import java.util.function.Consumer;
 public final class NettyEventLoop implements EventLoop {
     private final io.netty.channel.EventLoop nettyLoop;
     private final Consumer<Throwable> fatalErrorHandler;
-    private final TurnPacer pacer = new TurnPacer(System.nanoTime());
+    private final TurnPacer pacer;
     private boolean turnEndScheduled;
 
-    NettyEventLoop(io.netty.channel.EventLoop nettyLoop, Consumer<Throwable> fatalErrorHandler) {
+    NettyEventLoop(
+            io.netty.channel.EventLoop nettyLoop, Duration independentTurn, Consumer<Throwable> fatalErrorHandler) {
+        pacer = new TurnPacer(independentTurn, System.nanoTime());
         this.nettyLoop = nettyLoop;
         this.fatalErrorHandler = fatalErrorHandler;
     }

@@ -15,11 +15,14 @@ import java.time.Duration;
  * <p>Clients that send a command upon each reply are never paced, since each wait lowers their rate.
  */
 public final class TurnPacer {
+    /** The minimum turn under an independent load. A read then takes one to two turns. The kernel extends each sleep by up to 50 us. */
+    static final Duration DEFAULT_INDEPENDENT_TURN = Duration.ofNanos(400_000);
+
+    /** A node's only loop receives all of its requests, so longer turns add much latency and save little CPU time. */
+    private static final Duration SINGLE_LOOP_INDEPENDENT_TURN = Duration.ofNanos(100_000);
+
     /** Shorter waits double the median latency on a fast network, and save only CPU time that is idle anyway. */
     private static final long MIN_TURN_NANOS = 400_000;
-
-    /** A read then takes one to two turns, and the median stays below a millisecond. The kernel extends each sleep by up to 50 us. */
-    private static final long INDEPENDENT_TURN_NANOS = 400_000;
 
     private static final long MAX_TURN_NANOS = Duration.ofMillis(2).toNanos();
     private static final int TURNS_PER_ROUND_TRIP = 4;
@@ -30,6 +33,7 @@ public final class TurnPacer {
     private static final int MIN_REQUESTS_PER_UNPIPELINED_INPUT = 4;
 
     private final IndependentLoadDetector detector;
+    private final long independentTurnNanos;
     private volatile boolean independentLoad;
     private long sampleStartNanos;
     private long turnStartNanos;
@@ -38,10 +42,16 @@ public final class TurnPacer {
     private int requestCount;
     private long unpipelinedInputCount;
 
-    TurnPacer(long nowNanos) {
+    TurnPacer(Duration independentTurn, long nowNanos) {
+        independentTurnNanos = independentTurn.toNanos();
         detector = new IndependentLoadDetector(nowNanos);
         sampleStartNanos = nowNanos;
         turnStartNanos = nowNanos;
+    }
+
+    /** Returns the minimum turn under an independent load, for a node with {@code dataLoopCount} loops. */
+    public static Duration chooseIndependentTurn(int dataLoopCount) {
+        return dataLoopCount == 1 ? SINGLE_LOOP_INDEPENDENT_TURN : DEFAULT_INDEPENDENT_TURN;
     }
 
     /**
@@ -80,7 +90,7 @@ public final class TurnPacer {
         if (detector.checkLoad(nowNanos) != independentLoad) {
             independentLoad = !independentLoad;
         }
-        long minTurnNanos = Math.max(turnNanos, independentLoad ? INDEPENDENT_TURN_NANOS : 0);
+        long minTurnNanos = Math.max(turnNanos, independentLoad ? independentTurnNanos : 0);
         long remainingNanos = Math.max(0, turnStartNanos + minTurnNanos - nowNanos);
         turnStartNanos = nowNanos + remainingNanos;
         return remainingNanos;

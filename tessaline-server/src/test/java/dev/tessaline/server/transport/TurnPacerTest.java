@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** All times are virtual. Each turn works for 100 us and sends ten requests. */
 class TurnPacerTest {
     private static final Duration LONG_ROUND_TRIP = Duration.ofMillis(8);
 
-    private final TurnPacer pacer = new TurnPacer(0);
+    private TurnPacer pacer = new TurnPacer(TurnPacer.DEFAULT_INDEPENDENT_TURN, 0);
     private long nowNanos;
 
     @Test
@@ -29,6 +31,15 @@ class TurnPacerTest {
         assertThat(runInputs(4000, 0)).isPositive();
         assertThat(pacer.hasIndependentLoad()).isTrue();
         assertThat(runInputs(4000, 500)).isPositive();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 70000", "2, 370000", "3, 370000"})
+    void sleepsForTheRestOfTheTurnThatTheLoopCountSelects(int dataLoopCount, long expectedSleepNanos) {
+        pacer = new TurnPacer(TurnPacer.chooseIndependentTurn(dataLoopCount), 0);
+        runInputs(4000, 0);
+
+        assertThat(pacer.finishTurn(nowNanos + 30_000)).isEqualTo(expectedSleepNanos);
     }
 
     @Test
