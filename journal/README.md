@@ -119,6 +119,7 @@ release of their time; [the manual](../README.md) describes the present one. [bu
 ## Testing and structure
 
 - [Deterministic simulation](simulator.md)
+- [A simulated year, and 3,000 nodes](simulated-year.md)
 - [The history checker](history-checker.md)
 - [Checking conditional writes](checking-conditional-writes.md)
 - [Fault testing on real processes](fault-testing.md)

@@ -81,6 +81,8 @@ A spare that receives a handoff from a returned node discards its partial copies
 
 ## What still needs a person
 
+A rebuild can wait for another dead node of its rack, and so [hold the concurrency limit](simulator.md#the-failed-seeds-before-the-release-of-070) that this node's healing waits for.
+
 A witness that dies for good during a takeover can block it, in about 1 of 150 healing runs. The new owner has written its entry and does not vote until both
 witnesses have recorded it, or a fenced owner is unproved and the claim cannot be withdrawn. One rack votes, so there are no two witnesses to consent. `remove` ends
 both without a loss. Two ways out were rejected:

@@ -82,6 +82,28 @@ reason. That mutation was dropped from the list.
 A task is never preempted, so races inside a task between loops are not explored. Links have no bandwidth limit, the
 storage engine is replaced by its interface, and a node keeps its address for life.
 
+## The failed seeds before the release of 0.7.0
+
+None lost a write or gave a wrong answer. Two were moves that never finished, and are fixed in the product:
+
+- **9012746 and 9013557.** A clone of the owner apparently answered the request with which a handoff's receiver prepares its copy, so that copy predated the owner's purges. It took stores and could not be erased, so every snapshot was rejected.
+  The receiver now gives up after five rejections, as it does on a full disk, and the next handoff prepares the copy anew. `OutdatedPreparationTest` lowers the purged round in that reply.
+- **108.** Two claimants cloned one source, which holds one snapshot. Each poll replaced the other's finished snapshot before its first use. A snapshot now stays until it is deleted, or unused for a request timeout.
+
+These pass after corrections of the harness:
+
+- **9000971, 9001250 and 9104459.** A write with a request id may end `UNCERTAIN` after a blind write, and the checker told that from a timeout by its coming within half the request timeout. But a request may wait for exactly that long
+  behind a silent home, and the first two failed under 1 ms later. After such a wait the limit is now 5/8; we first chose 9/16, which the third exceeded. No query times out before 0.635.
+- **9004541.** A forwarded write that fails counts against its silent home. For the keys with a report lifecycle, the checker looked that home up under another key.
+- **9003756.** A dead claimant blocked another rack's takeover, which [needs `remove`](healing.md#what-still-needs-a-person). The simulated operator knew only dead owners. `status` advised `recover --accept-data-loss` there, and now names `remove` first.
+
+These still fail. Each is a known issue, with a test that is expected to fail:
+
+- **9013590 and 9110286.** With a concurrency limit of 1, a spare's rebuild waited for a second dead node of its rack, whose healing waited for that rebuild. `remove` is the remedy that `status` names. The default limit needs two such rebuilds.
+  Gossip does not show what a rebuild waits for. The limit could end after twelve delays, but a large rebuild can legitimately take that long.
+- **9008577, 9109838 and 9110223.** In the first, a `DEL` lost a race during moves, and yielded to other coordinators for 40 ms, longer than the lead of any ballot. A `SET` was then blind and erased the history. The other two also end with an erased history.
+  We let such a loser prepare, with a lead, as soon as the last lead is ending. Of 5,262 mixed requests on four keys, 0 instead of 1 failed with 5 ms disks, but 167 instead of 126 with 20 ms, so it was dropped.
+
 ## Five seeds that the harness failed
 
 Of 20,000 seeds with conditional writes, none gave a wrong answer, but nine failed. One was a defect of the checker. In five, a read failed with the `UNCERTAIN` write of its batch, which the
