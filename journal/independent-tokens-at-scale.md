@@ -48,7 +48,7 @@ within these times: the evidence against healing is that no node was DOWN, which
 | Meanwhile: slowest state change known everywhere | 2.1 s | 3.7 s | 4.4 s |
 | Bytes streamed over the estimated data moved | 1.00 | 0.96 | 0.74 |
 | 60 s of pauses: nodes marked DOWN | **2** | 0 | 0 |
-| Meanwhile: failed requests of 79,000; bytes repaired | 821; 1,710 | 850; 1,710 | 313; 9,690 |
+| Meanwhile: failed requests of about 60,000; bytes repaired | 821; 1,710 | 850; 1,710 | 313; 9,690 |
 | Heal to one token map: median host; last host | 1.6; 4.7 s | 1.7; 16.6 s | 1.1; 9.8 s |
 | Nodes marked DOWN again after the heal | 3 | 26 | 61 |
 | Failed requests in the partition's step, of 49,000 | 14,867 | 15,164 | 15,158 |
