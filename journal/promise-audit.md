@@ -6,6 +6,108 @@ since the last release, extended that check, and wrote the fixes of its findings
 
 A **call** is one key of one command. A complete `SCAN` or `export` counts as a read of each of 10,000 preloaded keys.
 
+## The release audit of 0.7.0
+
+This auditor was another model, and had written none of the system. It ran two clusters at a time on four vCPUs of a loaded machine, with the data mostly on tmpfs.
+That suits the search for wrong answers, but a timeout there says little about the product. Each run was made once, unless it is listed twice.
+
+### Promises
+
+| Promise | Checked by | Verdict |
+|---|---|---|
+| P1: a write survives kills, wipes, joins, leaves and a power loss of all nodes | All runs; after a transfer, the listings of the disks too | Held |
+| P2, P6: no stale read, one order per key, no deleted key returns | Every recorded call, with conditional writes, hashes and transactions | Held |
+| P3: a refused write is never applied | The same | Held |
+| P3: the error comes by the deadline | `upgrade`, `crashes`, `reboots` | Held, except for one reply after 2,428 ms |
+| P4: an empty, old or rebooted disk does not vote early; generations rise | `damage`, `rollbacks`, `reboots`, and every restart | Held |
+| P5: one token map within 30 s of a heal; a pause of 2 s is no DOWN | Two heals and one pause of six nodes | Held at that size |
+| A range is served while one rack fails or data moves | The scenarios' own expectations | **Not shown:** see the failed runs |
+| Plain, cluster and proxy clients get the same guarantees | The audit's clients at nodes and proxies; a second recorder that follows the slot map | Held |
+| Healing replaces a dead node, and then a spare whose disk is too small | One directed run against a model of each key | Held |
+| A backup has every earlier write; `restore --match` reverts only the keys of its times | `backups`; both kinds of restore through power losses | Held |
+| A completed import is durable, and a killed one replaces no later write | Power losses during one import, and at the exit of the next | Held |
+| 0.6.0 upgrades under load, and can return before the last node | `upgrade`; a power loss after each node, the last as the feature level rose | Held |
+| `check-stop` approves a rack only if every key stays available | Random faults; after each approval the rack stopped, and all other nodes had to serve | Held, except within a second of a disk filling |
+| A failing temporary file of slow clients causes no wrong reply | Injected errors and short transfers | Held |
+| The README works from a fresh clone | `demo`, its four commands and `bin/test`, on 05f29373 with Java 17 as the default | Held; `bin/test` passed in 12 minutes on the shared CPUs |
+
+### Runs
+
+No key lacked a legal order in any run.
+
+| `bench audit --scenario` | Commit | Calls | Result |
+|---|---|---|---|
+| `upgrade` | c647b63a | 1,868,824 | Passed |
+| `replacements` | c647b63a | 875,152 | Passed |
+| `table-loads` | c647b63a | 969,532 | Ended early: finding 41 |
+| `damage` | 1724b60d | 1,434,944 | Failed: 13 calls on contended keys, at five of eight kills (finding 42) |
+| `backups` | 1724b60d | 1,882,300 | Passed |
+| `table-loads` | a51228fb | 888,630 | Failed: 39 calls timed out or were lost with a home, while 18 nodes shared the four vCPUs |
+| `crashes` | a51228fb | 1,130,002 | Passed |
+| `reboots` | a51228fb | 1,798,651 | Failed: one of 75,064 expected errors was late |
+| `moves` | ecbf0bc5 | 889,852 | Failed: 76 calls timed out during the joins, while 17 nodes shared the four vCPUs |
+| `rollbacks` | c5bf423f | 1,056,339 | Passed |
+
+The other drivers need root, and were not committed.
+
+| Run | Commit | Size | Result |
+|---|---|---|---|
+| Power losses in a clone, a join, a leave, an import and a start-up, and with a lagging rack | c647b63a | 13 losses, 1,300,765 calls | Passed |
+| The same through proxies, in clones and both kinds of restore | 1724b60d | 9 losses, 1,582,593 calls | Passed |
+| The same in the upgrade, and while a catch-up replaces its copy with a clone | a51228fb | 7 losses, 914,240 calls | Passed |
+| The same in catch-ups, a join, a leave and a clone | c5bf423f | 10 losses, 1,355,991 calls | Passed |
+| Plain and cluster clients through a kill, a pause, partitions, churn, a rolling restart, a wipe and a replacement | a51228fb | 91,792 keys | No wrong answer. Failed: 1,228 calls timed out during the churn, beside `table-loads`. |
+| Joins and leaves with kills, stops and pauses of either end. The second build was patched to end table files at each 256th of the ring, which otherwise needs about `--memory 1g`. | a51228fb, c5bf423f | 1,677,100 replies | Passed |
+| Healing with a full spare | af149cb3 | 155,750 replies | Passed |
+| Values of up to 8 MB through a proxy, and three times over peer TLS, with kills and pauses | af149cb3 | 148,889 replies | No wrong answer. The first run with TLS gave up on a restart after 120 s (finding 44). |
+| Errors of the temporary file at a node and at proxies, once with TLS | c647b63a, a51228fb, af149cb3 | 30 failed reads, 16 failed writes, 88,148 replies | Passed. A failed read closes its connection, even within a reply. A failed write refuses its request, or leaves the replies on the heap. |
+| `check-stop` of a rack | ecbf0bc5 | 41 verdicts, 16 approvals | One approval was wrong (finding 43) |
+
+### Findings
+
+| | Symptom | Cause | Resolution |
+|---|---|---|---|
+| 41 | `table-loads` waited in vain for a wiped node's twentieth load. | Such a node now clones a witness. | The scenario interrupts the clone; its join still interrupts streamed loads. |
+| 42 | `damage` fails on conditional writes at healthy nodes. All 13 calls were running at a kill, or waited behind one that was. | The known issue of a home that dies. Only `deaths` and `proxies` excuse it. | The limits stay, so any scenario that kills a node can exit with 1 for this. |
+| 43 | `check-stop` approved a rack about 0.3 s after another program had filled a remaining replica's disk. | Probably the probe's small write still fitted, and a node measures its free space once per second. | Left as it is: the answer is no lock, and a disk that fills just after it has the same effect. |
+| 44 | After 7 s down, a node needed 47, 71, about 80 and over 120 s to be ready, under a closed-loop load of values of up to 8 MB. | It fetched 580 MB at about 9 MB/s, since such requests exceed the latency objective. With an objective of 1 s it took about 55 s at up to 21 MB/s, so the pacing explains only a part; the CPUs were saturated. | A known issue. It has no test, because that would be a speed target. |
+
+### Power loss without a block device
+
+The [earlier method](#power-loss-on-one-machine) needs loop devices, which this machine did not allow. A preloaded library of 100 lines records how to undo each change instead, and every sync takes 1 ms:
+
+- Before a write or truncation, it saves the former bytes and size. A sync of the file, or the end of a write with `O_DSYNC`, deletes that record.
+- It journals each creation, link, rename and deletion, and keeps a link to every deleted file. A sync commits the journal up to the last entry that concerns its inode.
+
+A loss kills the nodes, undoes a random suffix of the uncommitted journal and of each file's changes, and deletes the restart proofs. In half of the files, 50% or 90% of the overwritten sectors keep their new bytes.
+Directory entries are lost in order, as on ext4 and XFS, and no file system code runs. The driver polls for the files that mark each step of a transfer, and `bench audit --host` supplies the load and the checker.
+After each transfer it lists the receiving rack's disks, which must have 57,000 untouched keys and none of 3,000 deleted ones. After a loss during a clone it runs `confirm-disk`, as the manual requires.
+
+As a control, syncs had no effect for 1.5 s before a loss. The nodes found their files corrupt, and after `recover --accept-data-loss` 43,869 keys had no legal order. No other run had a damaged file.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| `CloneValidationTest` expects no clone instead of no file bytes | As strict for its name, since an export now moves files too, and it adds that no foreign key arrives. It does not compare the records; `ExportValidationTest` does. |
+| `PermanentTombstones` | Stricter for hidden keys, which it no longer excuses. Slightly weaker otherwise: it takes a stored event time as proof of a report, so it would excuse a tombstone if the product invented one. |
+| `SeedRun` | Stricter: more kinds of run, and checks of the order of reports in every third seed. Upgrades from levels 2 and 3 went with their support. |
+| `RecoveryScenarioTest` | Stricter: two expected failures now pass. A recovery no longer continues by itself after its source reboots, so that case repeats the request. The case below level 4 went with its code. |
+| `RestoreSelectionTest`, `EndedJobTest`, `ImportTest`, `RestoreTest`, `ClusterRestoreTest`, `BackupRestoreCommandTest` | Stricter. Of the 20 case names that are gone, most were renamed, and the others tested reservations or the undecided keys that those caused. Two expected failures now pass. The successors were matched by name. |
+| `RestoreClient` | Weaker: it runs a restore with times only while cluster time is correct. The promise has narrowed likewise. |
+| `ReadAheadStreamTest` | Deleted with its class |
+| `StreamingCommand` | A benchmark. It now verifies the former owner's disk, and no longer wipes a node, which the rebuild benchmark does. Its figures are not comparable with earlier ones. |
+| `MixedWorkload` accepts a hidden write's `UNCERTAIN` until 5/8 of the timeout instead of 1/2, after a resend to a silent home | Weaker, in two steps that each followed a failing seed. It still rejects every timeout, the earliest of which comes at 0.635. |
+| `SimulatedOperator` removes a dead claimant | Weaker: such a state now needs no progress without an operator. The known issues say so. |
+| `UpgradeIT`, `FullNodeScenarios`, `ProxyIT`, `ProcessIdentityChecker` | Stricter, or equal |
+| `ProxySettingsTest`, `LauncherTest` | They follow a proxy's lower default of 4,096 clients, and its smaller heap. |
+
+### Not checked
+
+- `restarts`, `partitions`, `purges`, `clone`, `conflicts`, `log-growth`, `overload` and both clock scenarios did not run again. `deaths` and `proxies` were run by their authors.
+- Nodes above 384 MiB, stock client libraries under this checker, and a `check-stop` of over 32 nodes, where it samples the links.
+- Whether the timeouts above vanish with enough CPUs.
+
 ## The audit of 0.7.0
 
 The auditor had written none of the conditional writes. [A later section](#runs-on-development-builds-of-070-and-on-050) has the runs.
