@@ -34,6 +34,7 @@ public final class ValkeyCluster implements AutoCloseable {
     private final ValkeyOptions options;
     private final List<Process> processes = new CopyOnWriteArrayList<>();
     private final List<NodeAddress> primaries = new ArrayList<>();
+    private final List<NodeAddress> addresses = new ArrayList<>();
     private final Thread shutdownHook = new Thread(this::killProcesses);
 
     private ValkeyCluster(ClusterSettings settings, NodeHosts hosts, ValkeyOptions options) {
@@ -56,6 +57,10 @@ public final class ValkeyCluster implements AutoCloseable {
             for (NodeAddress primary : cluster.primaries) {
                 cluster.waitForReply("cluster_state:ok", primary, "CLUSTER", "INFO");
                 cluster.waitForReply("state=online.*state=online", primary, "INFO", "replication");
+            }
+            // The short interval spreads the slots at the start, but would add CPU time to the measurements.
+            for (NodeAddress address : cluster.addresses) {
+                cluster.waitForReply("OK", address, "CONFIG", "SET", "cluster-ping-interval", 0);
             }
             return cluster;
         } catch (IOException | InterruptedException | RuntimeException exception) {
@@ -102,6 +107,7 @@ public final class ValkeyCluster implements AutoCloseable {
 
     private NodeAddress startProcess(int nodeIndex, int ioThreadCount) throws IOException, InterruptedException {
         NodeAddress address = hosts.createHost(processes.size()).address();
+        addresses.add(address);
         Path directory = Files.createDirectories(settings.directory().resolve("valkey" + processes.size()));
         Files.writeString(directory.resolve("valkey.conf"), """
             bind %s
@@ -110,6 +116,7 @@ public final class ValkeyCluster implements AutoCloseable {
             io-threads %d
             cluster-enabled yes
             cluster-node-timeout 60000
+            cluster-ping-interval 500
             appendonly yes
             appendfsync always
             auto-aof-rewrite-percentage 300
