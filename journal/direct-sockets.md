@@ -40,3 +40,20 @@ On loopback, a `send` includes the receiver's TCP input. No Java method has more
 
 With `perf`, on a node of one core, the sends were flat as well: 60% of their time was the loopback's receive path, and waking the client about a tenth. So neither a busy-polling client nor batched system calls would change much.
 A thread that sends from the commit thread's half-idle core could add up to a fifth (estimated). It needs its own rules for order, partial writes and closing, and was not built.
+
+## Against the roofline
+
+The target is 500,000 unpipelined requests/s on 12 vCPUs, so 24 µs per request with every CPU fully busy. These runs had 1,152 connections in a closed loop, and took turns on one host.
+
+| Server | Thousand requests/s | CPU µs per request |
+|---|---|---|
+| A C server with nine threads, which only calls `epoll_wait`, `recv` and `send` | 845, 755, 859 | 10.6, 11.8, 10.4 |
+| Tessaline with nine loops | 302, 293, 284 | 32.1, 32.9, 33.8 |
+
+The C server had a busy-polling C client, which spares it the wake-ups of clients. That client did not accept Tessaline's values of other sizes, so we discarded its runs against Tessaline; one of its connections was also closed, which we did not examine.
+
+Nine loops have 18 µs per request at the target. The C server takes 10.4-11.8 of them, and a pipelined request 8-10 µs at the same host's peak, which leaves nothing for a cache miss per connection or for smaller batches between peers.
+So **the target is out of reach on these hosts,** even at both of those floors. Tessaline is at 1.6 times their sum.
+
+`perf` on a node of one core agrees: the kernel took 57% in the loop and the commit thread, `send` 36% and `recv` 6%, and the loop's Java code 28%. [A fourth loop](light-load.md#not-built-fewer-active-loops) did not help.
+What could reach the target is more cores, or a network stack outside the kernel. Clients that pipeline, and [proxies](proxy.md), avoid the cost on the nodes.

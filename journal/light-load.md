@@ -44,6 +44,28 @@ A loop batches while it has 2,000 of those per second, and at most a quarter as 
 - A sequential client beside such a load is slowed by the peers' turns, even if its own loop stops batching.
 - A node that batches looks about twice as slow as peers that do not, which would make it shed slots. We found that by reading `RelativeLatency`. `LoadSampler` now discounts 2 ms.
 
+## One loop meets both goals
+
+Three nodes of 4 cores served 33,750 requests/s on 1,152 connections from the project's generator. A temporary flag set the minimum turn, for 2 s each, in three runs. The second run had up to 14% steal time.
+Nodes with one or two loops had 300,000 keys and `--memory 2g`, and the others 1 M and 8g.
+
+| Data loops | Minimum turn, ms | CPU µs per request | Median, ms |
+|---|---|---|---|
+| 3 | **0.4** | 106, 119, 112 | 1.23, 1.26, 1.23 |
+| 3 | 0.28 | 123, 132, 133 | 0.95, 1.02, 1.00 |
+| 3 | 0.15 | 146, 148, 148 | 0.74, 0.86, 0.75 |
+| 2 | 0.3 | 101, 105, 102 | 1.19, 1.23, 1.19 |
+| 2 | 0.2 | 107, 112, 110 | 0.96, 1.02, 0.98 |
+| 1 | 0.4 | 63, 72, 75 | 1.66, 1.79, 2.12 |
+| 1 | 0.25 | 68, 73, 78 | 1.25, 1.30, 1.31 |
+| 1 | 0.15 | 73, 78, 81 | 1.00, 1.08, 1.03 |
+| 1 | None | 92, 96, 89 | 0.62, 0.64, 0.57 |
+
+At a median of 1 ms, a request costs about 77 µs with one loop, 110 with two and 128 with three. So **the number of active loops is the cause of the miss,** and no length of a turn removes it.
+A single loop batches without any wait, so a node with one loop now uses turns of 0.1 ms. [The final runs](twice-valkey.md#the-third-attempt) measure that. Proxies keep 0.4 ms, since we did not measure them.
+
+The default stays at three loops on 4 cores, because a node must carry the load of a dead one, and the headline is the peak.
+
 ## Not built: fewer active loops
 
 One loop saves another 35 µs at the same turn, but its turns are busy for half of their length. Replies then often miss the next turn, and the median read alone takes 1 ms.

@@ -71,3 +71,21 @@ With 1 M keys, in this order. A peak is the best closed loop, which for Valkey w
 
 We moved both to tmpfs because 18 processes that rewrite logs on one disk are not how Valkey is deployed. **Our lead is in the tail and in tolerating slow syncs, not in CPU time.**
 Per request, the two cost the same, although ours includes a quorum. The shared disk also holds our peak about 30% below what the CPUs allow.
+
+## Staggered rewrites
+
+Our fixture gave all 18 processes the same rewrite threshold, and their logs grow equally fast. So they all forked within seconds, on 12 cores and one disk. That was our fault, and an operator would avoid it.
+It probably explains why Valkey failed at 500,000 requests/s right after a peak. Each row is one run on a new cluster with 1 M keys and `MGET`s, beside a plain writer.
+
+| Thresholds | Requests/s | Seconds | Rewrites | p99, ms | Remarks |
+|---|---|---|---|---|---|
+| 512 MiB | 500,000 | 5, three runs | 0 | 18, 6.9, 6.8 | The first had 21% steal time. |
+| 512 MiB | 150,000 | 70 | 0 | 5.9 | Too short to reach a rewrite |
+| 512 MiB | 250,000 | 70 | 18 | 2,523 | Six seconds of 0.4-3 s, and about 7 ms otherwise. The writer waited up to 251 ms. 10% steal time. |
+| 512 MiB | 350,000 | 70 | 19 | 2,740 | Seven seconds of 0.2-3.5 s; no later second was within 10 ms. |
+| 320-728 MiB | 500,000 | 40 | 28 with the next row | 80 | 6% steal time |
+| 320-728 MiB | 75,000 | 35 | | 17 | Five seconds of 37-86 ms, and about 7 ms otherwise. 9% steal time. |
+
+The thresholds now differ by 24 MiB per process. [The final runs](twice-valkey.md#the-third-attempt) use them. The CPU time of the forked children is not counted, which favors Valkey.
+
+Two other runs never got past the cluster's start. With a node timeout of 60 s, slots spread by pings that are up to 30 s apart; local starts took 17-35 s. The fixture now pings every 0.5 s until the cluster has formed, which takes 11-15 s.
