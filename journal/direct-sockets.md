@@ -52,8 +52,8 @@ The target is 500,000 unpipelined requests/s on 12 vCPUs, so 24 µs per request 
 
 The C server had a busy-polling C client, which spares it the wake-ups of clients. That client did not accept Tessaline's values of other sizes, so we discarded its runs against Tessaline; one of its connections was also closed, which we did not examine.
 
-Nine loops have 18 µs per request at the target. The C server takes 10.4-11.8 of them, and a pipelined request 8-10 µs at the same host's peak, which leaves nothing for a cache miss per connection or for smaller batches between peers.
-So **the target is out of reach on these hosts,** even at both of those floors. Tessaline is at 1.6 times their sum.
+A pipelined request took 8.4-10.3 µs at that host's peak. With the C server's cost, that is a bound of 19-21 µs, or **79-86% of all 12 vCPUs at the target.** So the target needs a server at that bound,
+with no cache miss per connection, no client to wake, and batches between peers as large as under pipelining. Tessaline is at 1.6-1.7 times the bound.
 
 `perf` on a node of one core agrees: the kernel took 57% in the loop and the commit thread, `send` 36% and `recv` 6%, and the loop's Java code 28%. [A fourth loop](light-load.md#not-built-fewer-active-loops) did not help.
-What could reach the target is more cores, or a network stack outside the kernel. Clients that pipeline, and [proxies](proxy.md), avoid the cost on the nodes.
+The unbuilt thread for sends would give at most 360,000/s there (estimated). The target needs more cores, or a network stack outside the kernel.

@@ -65,7 +65,7 @@ In these runs on three nodes of 4 cores, a sampler read each thread's CPU time a
 The first second contains the end of the overload. The writer's slowest write in those seven seconds took 4 ms.
 
 - **The overload leaves no backlog.** On nodes of one core, the metrics showed an empty commit queue, no repair, and collections of 2 ms within 2 s.
-- **70% of the peak has no margin.** Without any overload, 7 of 30 seconds exceeded 10 ms. Loops turn spare time into smaller batches, so the busiest is still near 90%, and any other thread on its CPU shows in p99.
+- **70% of the peak has no margin.** Without any overload, 7 of 30 seconds exceeded 10 ms. Loops turn spare time into smaller batches: in the slow seconds, the busiest ran for 88-92% of the time. So any other thread on its CPU shows in p99.
 - **An overload takes branches that the compiled code lacks.** The compiler's log on those nodes showed `RequestReader.canReadAhead`, `ClientSocket.estimateSendNanos` and `CommitQueue.takeGroup` deoptimized around it.
   That happens once per branch. An overload within the warm-up might prevent it, and was not tried, since it would take the memory and CPU time of a node that is rejoining.
 
