@@ -57,6 +57,29 @@ requests [are no longer pooled](allocation.md), so every stall promotes those in
 
 Try first a collector without full pauses for the proxy, or larger survivor spaces, at this rate. Then the catch-up before the warm-up, `-XX:-ClassUnloadingWithConcurrentMark` for the remarks, and a disk per node.
 
+## The collector
+
+These are two runs at 626,000 requests/s, 70,000 per proxy. In the second, the proxies had different options and the same load for 120 s.
+
+| Collector | Promoted | Full pauses | Longest pause | CPU time |
+|---|---|---|---|---|
+| Serial, survivor spaces of 1.6 MiB (before) | 136 MB | 2 | 103 ms | 127 s |
+| Serial, survivor spaces of 6 MiB, promotion at the fourth collection (six proxies) | 77-81 MB | 1 each | 45-70 ms | 123-126 s |
+| The same without speculative compilation | 82 MB | 1 | 104 ms | 128 s |
+| Shenandoah (chosen) | | 0 | 5 ms | 144 s |
+
+**What survives is the requests themselves.** In a small cluster, the histogram of a full collection had commands, their values, rounds and batches in their usual proportions, and no cache. Any stall of a quorum leaves more of them waiting than a survivor space holds,
+and copying them made young pauses of 20-49 ms. We had suspected the backlog and the caches of replies. The full pauses seemed to belong to restarts, but the old generation fills in every stall, and restarts take most of a run.
+A steady load promotes about 0.15 MB/s too, probably through the queues that a connection replaces every 2 s.
+
+Survivor spaces of 8 MiB with a young generation of 40 ended the process with `OutOfMemoryError` under thousands of clients, since the old generation shrinks by as much. Generational Shenandoah took more CPU time and memory than the plain mode in one small run.
+Shenandoah costs 15% more CPU time and touches its whole heap, so the serial collector remains an option, and the default where a JDK lacks Shenandoah.
+
+## The catch-up before the warm-up
+
+A restarted node of two cores voted after about 16-19 s (three restarts), and after 9-18 s if its warm-up waited for that (four restarts; commit 47ddf3cf). But `/ready` then came after 39-47 s instead of 31. It was reverted.
+Most of the time remains without any warm-up. The likely reason is that a catch-up is paced to yield to clients, and its sources were 80% busy.
+
 ## A refusal that the comparison found
 
 With cluster clients, the node with the slow disk answered 866 requests with `NOTREADY`. A node that has given up its share redirects a connection with multi-slot commands once that has had a failure, and the pause

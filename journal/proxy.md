@@ -138,6 +138,22 @@ With 4,000 busy clients, native memory tracking showed 120 MiB of heap, 33 of di
 300 clients that each kept two commands with values of 500 KB in flight had a median of 2.1 and 1.6 s in two runs, which is their queue at the cluster's rate. The slowest took 7.3 s on the cold cluster and then 2.3 s,
 and none failed. It had been over 10 s before the client buffers served their waiters in order.
 
+**With [Shenandoah](faults-through-proxies.md#the-collector)** the compiler's arenas reach 30-35 MiB in the first minute, so the heap had to shrink. These are peaks of 25-40 s of load right after the start, on three busy vCPUs together with the nodes.
+The mixed load has nearly the most clients allowed, with pipelines of 100, beside 16 with values of 8 MiB and a paused node.
+
+| Step | Mixed | 8 MiB with TLS | Mixed with TLS |
+|---|---|---|---|
+| Before (serial collector; \* with memory tracking) | 252, 254, 256 | 258\* | 267\* |
+| The frames of a store share one direct copy, TLS gets slices of 1 MiB, and reads of many clients take 2 KiB | 244 | 250 | 269 |
+| Shenandoah, and 34 MiB of large frames instead of 48 | 256\* | 257\* | 288 |
+| Client buffers of 24 MiB instead of 32, and a heap of 92 | 245 | 244 | 284\* |
+| 4,096 clients, and a heap of 84 MiB with TLS (chosen) | 231-242 (six runs) | 221, 224, 236 | 251, 265 |
+
+The last column still misses 244. Its direct buffers reach 60 MiB: about 20 for 460 TLS connections, and the rest for frames. Up to 70 MiB of its heap are alive, and 79 without TLS, so the heap cannot shrink further.
+Assembling received frames on the heap would only move them to where there is no room. Sharing gained less than the expected 16 MiB, probably because late replies and a lagging replica hold other values.
+
+The mixed load is an overload with a nearly full heap, in which Shenandoah stops the process too. In three alternating pairs, the old proxy answered 134-784 `NOQUORUM` and 45,000-84,000 `OVERLOADED`, and the new one 957-7,515 and 36,000-75,000.
+
 ## Warm-up
 
 A node's scratch cluster needs a disk and 300 MB. So the proxy gets `ScratchReplica`, which answers from a map, and a second proxy in front of three of them.
@@ -159,6 +175,9 @@ C1 alone never deoptimizes and saves 20 MiB. We did not measure its peak, and ke
 | Also a slow disk, an outage of 1 s, and refusals during a catch-up | 2 | 5 |
 
 With those it takes 3-4.5 s. Still missing are a reset connection, TLS, and input that queues behind a full window (19 traps in one pause of 6 s).
+
+Real runs still hit the traps of a catch-up. It lasted 140 ms, which often ended before the proxy had reconnected. Now it lasts until the replica has refused 500 requests, and a burst meets a stall of all replicas, which covers the queued input.
+We first blamed compilation without profiling, but `Tier3DelayOn` changed nothing. `ProxyIT` checks that the code is compiled at `/ready`, and `BufferBudgetTest` that 300 clients with large values are served in turn.
 The JDK's class cache could shorten the start, but needs a second cache per jar.
 
 ## A pause of the proxy

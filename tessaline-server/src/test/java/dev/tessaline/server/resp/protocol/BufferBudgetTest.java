@@ -163,8 +163,12 @@ class BufferBudgetTest {
         }
 
         for (int step = 1; step <= 4 * clientCount; step++) {
-            waiters.reversed()
-                    .removeIf(waiter -> waiter.tryReserve(valueBytes, Priority.OLDEST) && running.add(waiter));
+            for (Account waiter : List.copyOf(waiters).reversed()) {
+                if (waiter.tryReserve(valueBytes, Priority.OLDEST)) {
+                    waiters.remove(waiter);
+                    running.add(waiter);
+                }
+            }
             assertThat(step - waiters.stream().mapToInt(arrivalSteps::get).min().orElseThrow())
                     .as("commands that ended during the longest wait")
                     .isLessThan(clientCount);
