@@ -78,7 +78,7 @@ Each ran once, on builds between 7aa0ed86 and af149cb3. A partition lasts 30 s, 
 | `QUIET` | Membership, independent | 592 B/s per node, as at 1,000 |
 | `FULL_IDLE` | Complete, groups | 1,296 B/s, as at 1,200 |
 | `PAUSES` | Membership, independent | No DOWN verdict; 644 B/s |
-| `FULL_PAUSES` | Complete, groups | No verdict, ownership event, exclusion or streamed byte |
+| `FULL_PAUSES` | Complete, groups and independent | No verdict, ownership event, exclusion or streamed byte |
 | `JOIN_5_LEAVE_2` | Membership, independent | Equal pending ranges everywhere after 0.91 s |
 | `FULL_JOIN_5_LEAVE_2` | Complete, groups | Settled in 5.4 s; 0 of 2,544 requests failed; streamed 1.011 times what moved |
 | The same with `--independent-tokens` | Complete, independent | 13.0 s; 0 of 5,907; 1.003 |
