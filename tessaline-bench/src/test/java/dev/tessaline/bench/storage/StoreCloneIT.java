@@ -21,7 +21,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -32,6 +38,9 @@ import org.junit.jupiter.api.io.TempDir;
 class StoreCloneIT {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final Pacing PACING = new Pacing.OpenLoop(500);
+
+    /** The version, the size and the name of the file at the source. */
+    private static final Pattern STAGED_NAME_PATTERN = Pattern.compile("\\w+-(\\w+)-(\\d+\\.(?:sst|blob))");
 
     /** Small values with deletes, and about 400 MB of cold values, most of which are in blob files. */
     private static final Workload WORKLOAD =
@@ -57,7 +66,8 @@ class StoreCloneIT {
             receiver.start();
             waitForStagedBytes(receiver, tableBytes / 2);
             receiver.kill();
-            damageLargestFiles(listFiles(receiver, "clone"));
+            Set<String> damagedNames = damageLargestFiles(listFiles(receiver, "clone"));
+            Map<String, Long> stagedTimes = readStagedTimes(receiver);
             receiver.start();
             waitForStagedBytes(receiver, tableBytes * 3 / 4);
             assertThat(generator.endPhase("the receiver is killed").failureCount())
@@ -66,14 +76,26 @@ class StoreCloneIT {
             NodeProcess source =
                     fetchCount(cluster.getNode(0), "sent_file_bytes") > 0 ? cluster.getNode(0) : cluster.getNode(1);
             source.kill();
+            readStagedTimes(receiver).forEach(stagedTimes::putIfAbsent);
+            stagedTimes.keySet().removeAll(damagedNames);
             source.start();
             cluster.waitUntilSettled(TIMEOUT);
             generator.stopLoad("the source is killed");
 
             assertThat(fetchCount(receiver, "clones")).isEqualTo(1);
+            List<Path> reusedFiles = listFiles(receiver, "tables").stream()
+                    .filter(file -> stagedTimes.containsKey(file.getFileName().toString()))
+                    .toList();
+            // The log arrives uncompressed, so it can exceed the half of the tables that the first process received.
+            long logBytes = Files.size(source.getDataDirectory().resolve("records/ring.log"));
             assertThat(fetchCount(receiver, "received_file_bytes"))
                     .as("the bytes of the second process, including the source's log")
-                    .isLessThan((double) sumFileBytes(listFiles(receiver, "tables")));
+                    .isLessThan(sumFileBytes(listFiles(receiver, "tables")) - tableBytes / 2.0 + logBytes);
+            assertThat(sumFileBytes(reusedFiles)).isGreaterThan(tableBytes / 2);
+            assertThat(reusedFiles)
+                    .as("a file that was complete at either kill is not written again")
+                    .allSatisfy(file -> assertThat(file.toFile().lastModified())
+                            .isEqualTo(stagedTimes.get(file.getFileName().toString())));
             assertThat(receiver.getLogFile()).content().contains("is invalid, and is fetched again");
             Polling.waitUntil(
                     "the staged files are deleted",
@@ -153,8 +175,20 @@ class StoreCloneIT {
                 () -> sumFileBytes(listFiles(receiver, "clone")) >= minBytes);
     }
 
-    /** Truncates one file, and changes a byte of another. */
-    private static void damageLargestFiles(List<Path> files) throws IOException {
+    /** Returns the modification times of the complete staged tables and blob files, by their names at the source. */
+    private static Map<String, Long> readStagedTimes(NodeProcess receiver) throws IOException {
+        Map<String, Long> timesByName = new HashMap<>();
+        for (Path file : listFiles(receiver, "clone")) {
+            Matcher name = STAGED_NAME_PATTERN.matcher(file.getFileName().toString());
+            if (name.matches() && file.toFile().length() == Long.parseLong(name.group(1), 16)) {
+                timesByName.put(name.group(2), file.toFile().lastModified());
+            }
+        }
+        return timesByName;
+    }
+
+    /** Truncates one file, and changes a byte of another. Returns their names at the source. */
+    private static Set<String> damageLargestFiles(List<Path> files) throws IOException {
         List<Path> largestFiles = files.stream()
                 .sorted(Comparator.comparingLong(file -> -file.toFile().length()))
                 .toList();
@@ -166,6 +200,12 @@ class StoreCloneIT {
             second.read(middle, second.size() / 2);
             second.write(middle.put(0, (byte) ~middle.get(0)).rewind(), second.size() / 2);
         }
+        return largestFiles.stream()
+                .limit(2)
+                .map(file -> STAGED_NAME_PATTERN
+                        .matcher(file.getFileName().toString())
+                        .replaceAll("$2"))
+                .collect(Collectors.toSet());
     }
 
     private static long sumFileBytes(List<Path> files) {
