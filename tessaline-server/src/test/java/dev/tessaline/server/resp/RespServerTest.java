@@ -29,6 +29,7 @@ import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -381,6 +382,7 @@ class RespServerTest {
     }
 
     @Test
+    @Tag("slow")
     void clientThatNeverReadsIsThrottledAndThenDisconnected() throws IOException {
         Client client = startAndConnect(TestServer.createSettings(10, 4 << 20));
         assertThat(client.runInline(encodeCommand("SET", "a", "x".repeat(100_000))))

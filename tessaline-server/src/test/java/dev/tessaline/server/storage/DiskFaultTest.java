@@ -179,6 +179,7 @@ class DiskFaultTest {
     /** The renames stand for a volume that is mounted over the directory of a blank node. */
     @ParameterizedTest
     @CsvSource({"'', true", "records, true", "metadata, true", "'', false"})
+    @Tag("slow")
     void changesNothingInADirectoryThatTakesThePathOfItsOwn(String part, boolean waitsForCheck) throws Exception {
         Path volume = directory.resolve("volume");
         Path blank = directory.resolve("blank");

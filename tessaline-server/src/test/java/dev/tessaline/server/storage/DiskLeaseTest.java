@@ -19,6 +19,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +37,7 @@ class DiskLeaseTest {
 
     @ParameterizedTest
     @CsvSource({"31, 0", "0, 31"})
+    @Tag("slow")
     void refusesReadsOnceNoWriteHasSucceededForTheLifetime(long monotonicAge, long wallAge) throws Exception {
         try (TestStore store = openStore()) {
             ChangeCursor cursor = store.session.getChangeCursor();

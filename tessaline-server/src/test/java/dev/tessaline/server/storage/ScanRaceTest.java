@@ -24,6 +24,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -48,6 +49,7 @@ class ScanRaceTest {
     private volatile int completedStep;
 
     @Test
+    @Tag("slow")
     void returnsOnlyStatesThatExistedDuringTheScan() throws IOException {
         var random = new SplittableRandom(1);
         var finished = new AtomicBoolean();

@@ -65,6 +65,7 @@ class StorageModelTest {
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("getSeeds")
+    @Tag("slow")
     void matchesTheModel(long seed) throws IOException {
         runSteps(seed, false);
     }

@@ -53,6 +53,7 @@ class RandomScheduleTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
+    @Tag("slow")
     void oneSeedGivesOneTrace(long seed) {
         List<String> firstTrace = new ArrayList<>();
         List<String> secondTrace = new ArrayList<>();
