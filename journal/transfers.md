@@ -156,6 +156,13 @@ about 4.5 times the clone's in that run. For 56 M it had not ended after three m
 A witness could take a cursor without a scan. The new copy holds nothing beyond what the two witnesses had at known positions, so it could name those with its own position. A witness whose own log and whose cursor for the other
 reach them already has every such record. Catch-ups rely on cursors, so that rule needs the simulator and mutations first.
 
+After a join of 10 M small keys, the comparisons took 60 s and 66 s of CPU on the three nodes, about as much as the move itself. Nearly all of it is four scans at 1.4 us per key, half of which is decompression.
+So only the rule would help. **It is not built,** because working it out showed three gaps:
+
+- A cursor promises only the records that its peer still holds. The old owner erases a range as soon as it has handed it off, so a witness's cursor can pass records that it never saw. The handoff would have to wait for both witnesses.
+- The source may overwrite a record after its snapshot. A witness's cursor can then be beyond the snapshot while it has neither version, and the new copy has the older one outside its log.
+- The witness must read the new copy's log from before its gap, which every request now refuses. That exception must end with any later load, restore or restart.
+
 ### Simulation
 
 The simulator passed 1,000 seeds with 297 clones, 57 of them in catch-ups. It also passed 1,500 seeds that were limited to short logs and whole groups, with 862 and 164. All six mutations are caught. One survived
