@@ -80,6 +80,35 @@ Shenandoah costs 15% more CPU time and touches its whole heap, so the serial col
 A restarted node of two cores voted after about 16-19 s (three restarts), and after 9-18 s if its warm-up waited for that (four restarts; commit 47ddf3cf). But `/ready` then came after 39-47 s instead of 31. It was reverted.
 Most of the time remains without any warm-up. The likely reason is that a catch-up is paced to yield to clients, and its sources were 80% busy.
 
+## The runs with Shenandoah
+
+**We have no valid run at 70% of the peak.** The host took about 40% of the CPU time for the first 160 s, including the measurement of the peak. So the run had 225,000 requests/s, where a quiet host had given 626,000.
+None of 93 M requests failed, no proxy had a full pause, the longest pause took 8-14 ms, and a proxy peaked at 197-206 MiB.
+
+| Event | Host | Median second's p99, ms | Worst second's |
+|---|---|---|---|
+| No fault | Contended | 31 | 32 |
+| Pause; slow link; kill; rack killed | Contended | 21-30 | 45; 34; 42; 53 |
+| A node returns; a rack returns | Contended | 48; 23 | 111; 155 |
+| Silent death; slow disk; loss of all packets; cut | Quiet | 5.0-6.9 | 6.4; 10.4; 7.8; 8.5 |
+| The silent node returns | Quiet | 5.9 | 16 |
+| Three graceful restarts | Quiet | 5.9-6.4 | 21 |
+
+So returns and restarts still miss twice the steady value in single seconds, even at this rate. We did not attribute those seconds. One of 32 ms had no fault, pause, trap or stall of the disk.
+A restarted node voted after 11-25 s, by its log, which lags by about 3 s. The proxies' warm-up took 7.3-7.8 s on the contended host.
+
+The three modes then ran side by side at 100,000 requests/s, with no violation in 42-43 M requests each; [performance.md](../docs/performance.md#latency-through-failures) has the table. That host was contended too, and we kept no timeline.
+
+In the earlier runs at 626,000/s with the serial collector, these causes remained beside its pauses:
+
+| Cause | Size | What is left to try |
+|---|---|---|
+| The disk that all nodes share stalls for 50-110 ms, also without a fault | 200-450 ms, since traps and young pauses of the proxies prolonged it | Both should be smaller now; measure. A disk per node. |
+| One of two replicas stalls while the third catches up | 20-35 ms for 250 ms | A faster catch-up; `-XX:-ClassUnloadingWithConcurrentMark` for the nodes |
+| Traps at the first return | About 20 ms for 250 ms | A warm-up with a changed descriptor, for the traps that a rack's return still caused |
+
+Next, repeat `--peak-fraction 0.7` on a quiet host. It also shows what Shenandoah costs at 88,000 requests/s per proxy with the smaller heap; its comparison had 104 MiB.
+
 ## A refusal that the comparison found
 
 With cluster clients, the node with the slow disk answered 866 requests with `NOTREADY`. A node that has given up its share redirects a connection with multi-slot commands once that has had a failure, and the pause
@@ -113,6 +142,13 @@ At 10,000 requests/s on four vCPUs, plain and cluster clients also went through 
 In the second run, 19 of 85,690 conditional writes ended `UNCERTAIN` during the nine faults of nodes: 1 in the kill, 2 in the silent death, none in the pause and the two cuts, 1 each with the slow disk and link,
 10 in the restarts and 4 in the rack outage. That count includes lost races, which need no fault.
 A later run had 18 of 85,970, and no failed read or blind write. A defect of the audit, since fixed, ended it before the check of the history.
+
+Two more runs passed, with all faults of nodes, and with crashes, pauses and wrong clocks of a proxy. No read or blind write failed at a running proxy.
+
+| Commit | Calls | Conditional writes in the nine faults | `UNCERTAIN` | Of those, in the restarts |
+|---|---|---|---|---|
+| 7bbf5808 | 1,950,746 | 102,486 | 25 | 20 |
+| abe79de2 | 1,888,042 | 94,867 | 14 | 9 |
 
 ## The first two runs in full
 
