@@ -62,7 +62,7 @@ In these runs on three nodes of 4 cores, a sampler read each thread's CPU time a
 | 2 | 88%, at 11% steal time | 862 | 9.7 | 11, 15, 15, 22, 46 | **14.4** | 190-610 ms of steal time in each of the six, and 104-214 ms of the compiler in four |
 | 3 | 105% | 717 | 9.3 | 7, 8, 8, 10, 10 | **7.8** | None |
 
-The first second contains the end of the overload. The writer's slowest write in those seven seconds took 4 ms.
+Three earlier runs, below, had a goodput of 100% or more. The first second contains the end of the overload. The writer's slowest write in those seven seconds took 4 ms.
 
 - **The overload leaves no backlog.** On nodes of one core, the metrics showed an empty commit queue, no repair, and collections of 2 ms within 2 s.
 - **70% of the peak has no margin.** Without any overload, 7 of 30 seconds exceeded 10 ms. Loops turn spare time into smaller batches: in the slow seconds, the busiest ran for 88-92% of the time. So any other thread on its CPU shows in p99.

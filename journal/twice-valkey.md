@@ -3,7 +3,7 @@
 ## Problem
 
 On three nodes of 4 cores and a disk, an independent generator found 0.6.0 about level with Valkey, at twice its CPU time per request. We set four targets, and built `bench rates` to measure them.
-[A later section](#the-runs-of-the-second-attempt) has the runs of the second attempt.
+[A later section](#the-runs-of-the-second-attempt) has the runs of the third attempt.
 
 ## Each change by itself
 
@@ -45,12 +45,6 @@ It [replaced the pools by allocation](allocation.md), and measured warm nodes on
 | 90% goodput at three times the peak | **Reached:** 93-108% | |
 | Within 10 ms after 5 s | **Missed in two of three runs:** 4.4 s, 5.2 s, and over 6. | No backlog remains: the seconds had a p99 of 8, 8, 10, 11, 8; of 11, 9, 48, 13, 11, 8; and of 6, 8, 12, 29, 15 ms. 70% of the peak is now about 1,000,000/s, at which one second in 13 exceeds 10 ms without any overload. The spikes of 29 and 48 ms are unexplained. |
 
-Next steps:
-
-1. Explain the 15 seconds above 25 ms in the long run, which reached 150-240 ms in a span of 40 s late in the run. No collection took over 8 ms, no share changed, and steal time was 0.1%. We suspect the shared disk; run a plain writer beside the cluster.
-2. Time ba4ddb2b, the last commit with pools, against its successor on nodes of 4 cores.
-3. Offer Valkey 250,000-500,000/s before its peak, and find out why it failed. Time TLS, which we still have not.
-
 ## The runs of the second attempt
 
 These figures are for commit b15acc56 of 0.7.0, on three nodes of 4 cores with 1 M keys, at up to 1% steal time. The checker found no violation in any run.
@@ -91,3 +85,44 @@ bin/tessaline bench rates --systems tessaline --warm-up 10 --duration 6 --pipeli
 ```
 
 For the others, pass `--systems "0.6.0=$(bin/build-commit 4030313c)"` or `--systems valkey --warm-up 5`, with their rates. The journal has [the missed targets](twice-valkey.md).
+
+## The third attempt
+
+It gave Valkey [staggered rewrites](valkey-comparison.md#staggered-rewrites), and ran commit 61e42cfb on a host with almost no steal time, except for 4-9% in the third run of 0.6.0. [performance.md](../docs/performance.md#against-valkey) has the table.
+
+| Target | Result | Cause of the miss |
+|---|---|---|
+| 1,000,000 pipelined requests/s within 10 ms | **Marginal:** 9.6, 12.7 and 12.9 ms for 20 s. The run of 10 minutes was not repeated. | The rate takes 82-85% of all 12 cores. The compiler ran for 140-227 ms in four of the five seconds above 14 ms that we sampled, and the disk was fast. |
+| Twice Valkey in the same run | **Reached through Valkey's rewrites, and missed between them.** At a quarter of our rate, its p99 was 35-92 ms. Before its first rewrite, it held 750,000/s for 2 s in two of three runs. Strictly, only the first run has us within 10 ms, since we offered ourselves no lower rate. | Both take 8-10 µs per request near their peaks. |
+| 500,000/s on over 1,000 connections, and twice Valkey | **500,000 missed.** 300,000 held in three runs. Valkey held 150,000 in one, and in three of the second attempt. The peak is 1.6-1.8 times Valkey's. | [The roofline](direct-sockets.md#against-the-roofline) alone takes 79-86% of all cores. |
+| Valkey's CPU time under a light load, with a median under 1 ms | **Reached with `--data-loops 1`:** 72-76 µs against 91-97, at 0.80-0.82 ms. **Missed by default:** 102-111 µs at 1.2 ms. | [Three active loops](light-load.md#one-loop-meets-both-goals) |
+| 90% goodput at three times the peak | **Reached in five of six runs;** 88% at 11% steal time | |
+| Within 10 ms after 5 s | **Reached in two of three runs,** as the p99 of the next 10 s. Single seconds still exceed it, as they do without an overload. | [Steal time in the third](overload.md#the-recovery-after-an-overload) |
+
+| Change | Gain by itself |
+|---|---|
+| [A message on the unused peer connection](overload.md#a-handshake-every-two-minutes) | The p99 two minutes after a start fell from 45-101 ms to 12-21. |
+| Turns of 0.1 ms for a single loop | The median fell from 1.7-2.1 ms to 0.8, and CPU time went from 63-75 µs to 72-76 (on different hosts). |
+| [Allocation instead of pools](allocation.md#on-nodes-of-4-cores), now on 4 cores | 19-27% more requests per second |
+| [Two malloc arenas](uncached-requests.md#on-a-disk-and-the-number-of-malloc-arenas) | No change in rate |
+
+A temporary driver ran these phases of `bench rates`, without a read-back. Valkey's 18 logs were rewritten 18-19 times per run.
+
+| System | Phases, after the preload |
+|---|---|
+| 0.7.0 | 4 s of saturation, 1,000,000/s for 20 s, the peak for 3 s; then unpipelined: 2 s of saturation, 300,000/s for 3 s, the peak for 2 s, and the light load for 3 s |
+| With one loop, 300,000 keys and `--memory 2g` | 2 s of saturation, the unpipelined peak for 2 s, and the light load for 3 s |
+| With TLS | 8 s of saturation and the peak for 3 s; then unpipelined: 5 s of saturation, the peak for 2 s, and the light load for 2 s |
+| Valkey | Unpipelined: 150,000/s and the light load for 3 s each, and the peak for 2 s; then 750,000/s for 2 s, and 500,000 and 250,000/s for 20 s each |
+| 0.6.0 | 4 s of saturation, 500,000 and 750,000/s for 5 s each, the peak for 3 s; then unpipelined as for 0.7.0, at 200,000/s |
+
+- **0.6.0 failed 98,000-795,000 pipelined requests per phase in two runs.** Its first run had 12.9 ms at 750,000/s. We did not keep the errors; it has a known loop of redirects for commands across slots. The second attempt's runs of 0.6.0 are the better comparison.
+- Valkey's unpipelined 150,000/s came right after its preload, which may be why it was worse than in the second attempt. We tried no pipelined rate between 75,000 and 250,000/s through its rewrites, nor a disk per node.
+- The baseline 820b05a peaked at 113,000 pipelined and 80,000 unpipelined requests/s, and took 252 µs per request under the light load, at a p99 of 8.1 ms.
+- TLS keeps 71-79% of the pipelined peak, and 54-59% of the unpipelined one. It cannot use the direct sockets. We did not profile it.
+
+What remains, all of it too large for this release:
+
+1. Move connections between loops, so that a lightly loaded node uses one.
+2. Send replies from a thread on the commit thread's core, for up to a fifth more unpipelined requests.
+3. Run an overload within the warm-up, and repeat the 10 minutes with the compiler's log.
