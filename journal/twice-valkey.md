@@ -97,7 +97,7 @@ It gave Valkey [staggered rewrites](valkey-comparison.md#staggered-rewrites), an
 | 500,000/s on over 1,000 connections, and twice Valkey | **500,000 missed.** 300,000 held in three runs. Valkey held 150,000 in one, and in three of the second attempt. The peak is 1.6-1.8 times Valkey's. | [The roofline](direct-sockets.md#against-the-roofline) alone takes 79-86% of all cores. |
 | Valkey's CPU time under a light load, with a median under 1 ms | **Reached with `--data-loops 1`:** 72-76 µs against 91-97, at 0.80-0.82 ms. **Missed by default:** 102-111 µs at 1.2 ms. | [Three active loops](light-load.md#one-loop-meets-both-goals) |
 | 90% goodput at three times the peak | **Reached in five of six runs;** 88% at 11% steal time | |
-| Within 10 ms after 5 s | **Reached in two of three runs,** as the p99 of the next 10 s. Single seconds still exceed it, as they do without an overload. | [Steal time in the third](overload.md#the-recovery-after-an-overload) |
+| Within 10 ms after 5 s | **Reached in two of three runs,** as the p99 of the next 10 s. Single seconds still exceed it, as they do without an overload. | [Steal time in the run that missed](overload.md#the-recovery-after-an-overload) |
 
 | Change | Gain by itself |
 |---|---|
