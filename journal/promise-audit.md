@@ -18,10 +18,10 @@ That suits the search for wrong answers, but a timeout there says little about t
 | P1: a write survives kills, wipes, joins, leaves and a power loss of all nodes | All runs; after a transfer, the listings of the disks too | Held |
 | P2, P6: no stale read, one order per key, no deleted key returns | Every recorded call, with conditional writes, hashes and transactions | Held |
 | P3: a refused write is never applied | The same | Held |
-| P3: the error comes by the deadline | `upgrade`, `crashes`, `reboots` | Held, except for one reply after 2,428 ms |
+| P3: the error comes by the deadline | `upgrade`, `crashes`, `reboots`, `partitions` | Held, except for one reply after 2,428 ms |
 | P4: an empty, old or rebooted disk does not vote early; generations rise | `damage`, `rollbacks`, `reboots`, and every restart | Held |
-| P5: one token map within 30 s of a heal; a pause of 2 s is no DOWN | Two heals and one pause of six nodes | Held at that size |
-| A range is served while one rack fails or data moves | The scenarios' own expectations | **Not shown:** see the failed runs |
+| P5: one token map within 30 s of a heal; a pause of 2 s is no DOWN | `partitions`, `restarts` | Held with six nodes |
+| A range is served while one rack fails or data moves | The scenarios' own expectations | Held in the final runs. **Not shown** for five joins with two leaves, which timed out; see also finding 42. |
 | Plain, cluster and proxy clients get the same guarantees | The audit's clients at nodes and proxies; a second recorder that follows the slot map | Held |
 | Healing replaces a dead node, and then a spare whose disk is too small | One directed run against a model of each key | Held |
 | A backup has every earlier write; `restore --match` reverts only the keys of its times | `backups`; both kinds of restore through power losses | Held |
@@ -63,6 +63,24 @@ The other drivers need root, and were not committed.
 | Errors of the temporary file at a node and at proxies, once with TLS | c647b63a, a51228fb, af149cb3 | 30 failed reads, 16 failed writes, 88,148 replies | Passed. A failed read closes its connection, even within a reply. A failed write refuses its request, or leaves the replies on the heap. |
 | `check-stop` of a rack | ecbf0bc5 | 41 verdicts, 16 approvals | One approval was wrong (finding 43) |
 
+### On the final code
+
+The product is the same in 92fdc4f2, 11f25d29 and 1c817de1. `table-loads` and `restarts` had the four vCPUs without a second cluster.
+
+| Run | Size | Result |
+|---|---|---|
+| `upgrade` | 1,099,446 calls | Passed |
+| `backups` | 1,744,010 calls | Passed |
+| `table-loads` | 868,153 calls | Passed |
+| `full-disks` | 1,158,598 calls | Passed |
+| `partitions` | 1,158,102 calls | Passed; the token maps agreed within 3.5 s of each heal |
+| `restarts` | 1,333,088 calls | Passed |
+| Power losses through proxies, in a clone, a join, a leave and an import. The two in the moves missed the steps that they waited for, and struck later. | 9 losses, 1,263,400 calls | Passed |
+| Plain and cluster clients on three nodes, with the faults above except the churn | 91,792 keys | Passed |
+| A join and a leave with kills, on the patched build | 638,850 replies | Passed |
+| Errors of the temporary file at a proxy with TLS | 9 failed reads, 3 failed writes, 14,861 replies | Passed |
+| `check-stop` of a rack with independent tokens, at least 1.5 s after a disk had filled | 40 verdicts, 10 approvals | Passed |
+
 ### Findings
 
 | | Symptom | Cause | Resolution |
@@ -99,14 +117,18 @@ As a control, syncs had no effect for 1.5 s before a loss. The nodes found their
 | `StreamingCommand` | A benchmark. It now verifies the former owner's disk, and no longer wipes a node, which the rebuild benchmark does. Its figures are not comparable with earlier ones. |
 | `MixedWorkload` accepts a hidden write's `UNCERTAIN` until 5/8 of the timeout instead of 1/2, after a resend to a silent home | Weaker, in two steps that each followed a failing seed. It still rejects every timeout, the earliest of which comes at 0.635. |
 | `SimulatedOperator` removes a dead claimant | Weaker: such a state now needs no progress without an operator. The known issues say so. |
+| `ForwardObserver`, `Workload` | They now attribute deletes and restores of reports to their silent home, which excuses more failures, all of the documented kind. |
+| `StoreCloneIT` | Its limit on bytes is weaker, since it allows for the whole log. It now requires that no complete file is written again, which tests the resumption more strictly. |
+| Six tests are tagged `slow`, among them `StorageModelTest` | CI still runs them, and `bin/test` no longer does. |
 | `UpgradeIT`, `FullNodeScenarios`, `ProxyIT`, `ProcessIdentityChecker` | Stricter, or equal |
 | `ProxySettingsTest`, `LauncherTest` | They follow a proxy's lower default of 4,096 clients, and its smaller heap. |
 
 ### Not checked
 
-- `restarts`, `partitions`, `purges`, `clone`, `conflicts`, `log-growth`, `overload` and both clock scenarios did not run again. `deaths` and `proxies` were run by their authors.
+- `purges`, `clone`, `conflicts`, `log-growth`, `overload` and both clock scenarios did not run again. `deaths` and `proxies` were run by their authors.
 - Nodes above 384 MiB, stock client libraries under this checker, and a `check-stop` of over 32 nodes, where it samples the links.
-- Whether the timeouts above vanish with enough CPUs.
+- Whether the timeouts of `moves` and `reboots` vanish with enough CPUs, as those of `table-loads` did.
+- On the final code: healing, `crashes`, `damage`, `replacements`, `rollbacks`, `restore --match`, and power losses in restores, catch-ups and the upgrade.
 
 ## The audit of 0.7.0
 
