@@ -24,9 +24,16 @@ public final class KeyState {
     /**
      * The read from which a state descends.
      *
+     * @param revision of a tombstone pending erasure, its flagged version. A late purge can store that form after later writes
+     *     were erased, so it must not pass for the ordinary form.
      * @param highestTimestampMicros of the record and the replicated rounds
      */
-    record Source(ChangeHistory history, long replicatedRound, long purgedRound, long highestTimestampMicros) {}
+    record Source(
+            ChangeHistory history,
+            Version revision,
+            long replicatedRound,
+            long purgedRound,
+            long highestTimestampMicros) {}
 
     private KeyState(
             byte @Nullable [] value,
@@ -52,8 +59,10 @@ public final class KeyState {
             @Nullable VersionedValue record, long replicatedRound, long purgedRound, long highestReplicatedRound) {
         VersionedValue base = record != null ? record : VersionedValue.createTombstone(Version.NONE);
         Version version = base.version();
+        ChangeHistory history = base.extension().getHistory(version);
         var source = new Source(
-                base.extension().getHistory(version),
+                history,
+                version.isPendingErasure() ? version : history.getRevision(),
                 replicatedRound,
                 purgedRound,
                 Math.max(highestReplicatedRound, version.withoutFlags().timestampMicros()));
@@ -115,18 +124,19 @@ public final class KeyState {
 
     /** For an {@linkplain KeyUpdate#isExclusive exclusive} update. */
     public Revision getRevision() {
-        return new Revision(source.history.getRevision(), source.replicatedRound, hasValue());
+        return new Revision(source.revision, source.replicatedRound, hasValue());
     }
 
     /**
-     * Returns true only if nothing has changed the key since it had {@code revision}. A key without a record may have
-     * been written, deleted and purged, so any purge of its range counts as a change. For an {@linkplain
-     * KeyUpdate#isExclusive exclusive} update.
+     * Returns true only if nothing has changed the key since it had {@code revision}. A key without a record, or with a
+     * tombstone pending erasure, may have been written, deleted and purged, so any purge of its range counts as a change. For an
+     * {@linkplain KeyUpdate#isExclusive exclusive} update.
      */
     public boolean hasRevision(Revision revision) {
-        return revision.version().equals(source.history.getRevision())
+        boolean absent = revision.version().isNone() || revision.version().isPendingErasure();
+        return revision.version().equals(source.revision)
                 && revision.hasValue() == hasValue()
-                && !(revision.version().isNone() && source.purgedRound > revision.replicatedRound());
+                && !(absent && source.purgedRound > revision.replicatedRound());
     }
 
     /** Returns an id for a later write, whose first attempt is not refused unless the key changes before it. */
