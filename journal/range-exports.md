@@ -151,6 +151,16 @@ We guessed that the bursts of exports, or the shared disk, made the [pacing](pac
 No stage's mean congestion exceeded 3%, and the objective made no difference. The mean limit was 1.5-1.7 times the used rate. The limit is capped at twice the rate of the last half second, and a move pauses
 whenever it waits for an export or a handoff. So each pause lowers the limit, which then has to rise again.
 
+On the final build, one pair on tmpfs tried a cap of three times the peak rate, with a decay of 5 s. Both runs passed the checker, and `StreamingRateTest` passes with it:
+
+| Cap | Join, MB/s and p99 | Leave |
+|---|---|---|
+| Twice the recent rate, as released | 169, 4.8 ms | 354, 5.0 ms |
+| Three times the decaying peak | 233, 5.5 ms | 373, 5.1 ms |
+
+So the cap explains a part of the join's gap. With the higher one, the sources used under a third of their limit, so the rest is probably the creation of exports on threads of low priority. **The change is not in this release:**
+it affects all pacing, and was not run on a disk, a slow link or the simulator's seeds.
+
 ## Power loss
 
 We traced the system calls of an import and of a clone's installation, and read the code for each step. We found no fault. No test cuts the power, or drops unsynced writes.

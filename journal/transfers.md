@@ -113,6 +113,14 @@ Overlapping the log with the files was not built: the installation takes 1.6-2.4
 
 Clients loaded 60,000 small values per second on four cores, so `TableDataset` writes them as table files, and links those into all three nodes: 56 M in 36 s. They are all in the last level, so no compaction replaces files during a pass.
 
+### The loaded rebuild on the final build
+
+Two rebuilds of 30 GB of small values at 33,750 requests/s had three copies after 39 and 41 s (767 and 732 MB/s), and were ready after 47 and 49 s (638 and 619). Each receiver had all 56 M records, and the checker found no failure
+and no violation in 4.3 M requests. No node exceeded 943 MiB.
+
+**The p99 was 23 and 52 ms, against 11.5 in the earlier run, and the cause was not measured.** The host took at most 0.3% of the CPU time, and a second cluster ran on other CPUs and tmpfs. The receiver's pacing saw no congestion.
+The suspects are the one disk of all three nodes, the return of the slots to a process without a warm-up in the last 8 s, and a regression. The benchmark's `--json` timeline would tell the first two apart.
+
 ### Memory
 
 Nodes of 1g reached 1,464 MiB. It was neither a leak nor the clone. A witness at 1,322 MiB had this, after a load of large values:
