@@ -60,3 +60,11 @@ On commits between 727f4c64 and 6d2b661d, 57 scripts ran again on saturated vCPU
 | E1's `moved-retains-large-values`, E4's `redirect-records-exhaust-heap` | They expect the client port in the slot map, and `MOVED` on it. Both pass if they use the [cluster port](cluster-port.md). `RetainedHeapTest` and `RedirectorTest` cover their cases. |
 | T2's `check-stop-of-a-rack-is-malformed` | `init` of 68 nodes on three vCPUs gave up, as above. |
 | T5's `remove-accepts-up-node` | A status document lacked the member, at a load average above 100. |
+
+## Before the release
+
+All 100 scripts ran on a saturated machine: those of E, T and H on 7bbf5808, and those of L and W on 77f27a38. 96 passed, with 0.6.0 as the old release.
+
+- L14 and the two scripts that expect `MOVED` on the client port failed their setup, as above.
+- H22's `row47-crash-after-start-detected-late` **failed**: its crashed node was DOWN everywhere after 10.1 s, and the limit is 10. It starts 300 nodes and needs an otherwise idle machine, which it did not have.
+- Eight scripts of bugs that 0.7.0 fixes passed on 77f27a38. That of the `MGET` loop needs the cluster port, and 20 s for its first redirect.

@@ -84,7 +84,7 @@ storage engine is replaced by its interface, and a node keeps its address for li
 
 ## The failed seeds before the release of 0.7.0
 
-None lost a write or gave a wrong answer. Two were moves that never finished, and are fixed in the product:
+In 20,000 seeds on 7bbf5808 and about 10,000 on 6f3f5c0b, none lost a write or gave a wrong answer. Two were moves that never finished, and are fixed in the product:
 
 - **9012746 and 9013557.** A clone of the owner apparently answered the request with which a handoff's receiver prepares its copy, so that copy predated the owner's purges. It took stores and could not be erased, so every snapshot was rejected.
   The receiver now gives up after five rejections, as it does on a full disk, and the next handoff prepares the copy anew. `OutdatedPreparationTest` lowers the purged round in that reply.
@@ -103,6 +103,13 @@ These still fail. Each is a known issue, with a test that is expected to fail:
   Gossip does not show what a rebuild waits for. The limit could end after twelve delays, but a large rebuild can legitimately take that long.
 - **9008577, 9109838 and 9110223.** In the first, a `DEL` lost a race during moves, and yielded to other coordinators for 40 ms, longer than the lead of any ballot. A `SET` was then blind and erased the history. The other two also end with an erased history.
   We let such a loser prepare, with a lead, as soon as the last lead is ending. Of 5,262 mixed requests on four keys, 0 instead of 1 failed with 5 ms disks, but 167 instead of 126 with 20 ms, so it was dropped.
+
+A last 16,000 seeds on 77f27a38 had five failures:
+
+- **9211686** was a [wrong answer](bugs/bug-late-purge-restores-a-revision.md), which is fixed.
+- **9202602.** A node died while it still ran 0.6.0, so the upgrade never ended and healing could not start. The manual prescribes `remove` there, which the simulated operator does not run.
+- **9208542 and 9214408** are a `DEL` that ended `UNCERTAIN` within 0.1 s during moves, like the three above. They were not traced.
+- **9214608** is a `PEXPIREAT` that got `NOQUORUM` after 1.05 s while another rack was faulty. It was not traced, and has no directed test.
 
 ## Five seeds that the harness failed
 
