@@ -66,14 +66,14 @@ These are two runs at 626,000 requests/s, 70,000 per proxy. In the second, the p
 | Serial, survivor spaces of 1.6 MiB (before) | 136 MB | 2 | 103 ms | 127 s |
 | Serial, survivor spaces of 6 MiB, promotion at the fourth collection (six proxies) | 77-81 MB | 1 each | 45-70 ms | 123-126 s |
 | The same without speculative compilation | 82 MB | 1 | 104 ms | 128 s |
-| Shenandoah (chosen) | | 0 | 5 ms | 144 s |
+| Shenandoah | | 0 | 5 ms | 144 s |
 
 **What survives is the requests themselves.** In a small cluster, the histogram of a full collection had commands, their values, rounds and batches in their usual proportions, and no cache. Any stall of a quorum leaves more of them waiting than a survivor space holds,
 and copying them made young pauses of 20-49 ms. We had suspected the backlog and the caches of replies. The full pauses seemed to belong to restarts, but the old generation fills in every stall, and restarts take most of a run.
 A steady load promotes about 0.15 MB/s too, probably through the queues that a connection replaces every 2 s.
 
 Survivor spaces of 8 MiB with a young generation of 40 ended the process with `OutOfMemoryError` under thousands of clients, since the old generation shrinks by as much. Generational Shenandoah took more CPU time and memory than the plain mode in one small run.
-Shenandoah costs 15% more CPU time and touches its whole heap, so the serial collector remains an option, and the default where a JDK lacks Shenandoah.
+Shenandoah costs 15% more CPU time and touches its whole heap. It was the default until the last run below.
 
 ## The catch-up before the warm-up
 
@@ -107,7 +107,17 @@ In the earlier runs at 626,000/s with the serial collector, these causes remaine
 | One of two replicas stalls while the third catches up | 20-35 ms for 250 ms | A faster catch-up; `-XX:-ClassUnloadingWithConcurrentMark` for the nodes |
 | Traps at the first return | About 20 ms for 250 ms | A warm-up with a changed descriptor, for the traps that a rack's return still caused |
 
-Next, repeat `--peak-fraction 0.7` on a quiet host. It also shows what Shenandoah costs at 88,000 requests/s per proxy with the smaller heap; its comparison had 104 MiB.
+### Back to the serial collector
+
+One pair of runs then had a quiet machine (under 1% steal time), nine proxies with the heap of 92 MiB, and 779,000 requests/s, which was 70% of the peak with Shenandoah:
+
+| p99 of the phase, ms | Warm-up | Steady, 7 s | After a kill, 8 s |
+|---|---|---|---|
+| Shenandoah | 98 | 175 | 264 |
+| Serial | 37 | 9.8 | 11.8 |
+
+We kept no log of the collector. Probably one concurrent thread cannot keep up with 87,000 requests/s in so small a heap. The serial collector is the default again, and Shenandoah an option.
+The figures of this section, and the proxies' audit and peak memory, are those of Shenandoah. Both runs were stopped after the kill. Left to try: a second concurrent thread, or more heap.
 
 ## A refusal that the comparison found
 

@@ -158,14 +158,11 @@ add_node_jvm_options() {
 
 # Appends the collector of a proxy to the array jvm_options. See journal/faults-through-proxies.md.
 add_proxy_collector_options() {
-  select_java_home java
-  if [[ ! ${TESSALINE_JAVA_OPTS:-} =~ -XX:\+Use(Serial|Parallel|G1|Z)GC ]] &&
-    env -u JAVA_TOOL_OPTIONS -u JDK_JAVA_OPTIONS -u _JAVA_OPTIONS "$JAVA_HOME/bin/java" -XX:+UseShenandoahGC --version &>/dev/null; then
-    # Every stall of the replicas makes the waiting requests old, and this collector frees them without a long pause.
-    jvm_options+=(-XX:+UseShenandoahGC -XX:ConcGCThreads=1 -XX:ParallelGCThreads=1)
+  if [[ ${TESSALINE_JAVA_OPTS:-} == *-XX:+UseShenandoahGC* ]]; then
+    # It avoids the serial collector's pauses of 40-110 ms, so choose it below about 30,000 requests/s.
+    # It is off because with this heap, p99 was 175 ms instead of 10 at 87,000 requests/s.
+    jvm_options+=(-XX:ConcGCThreads=1 -XX:ParallelGCThreads=1)
   elif [[ ! ${TESSALINE_JAVA_OPTS:-} =~ -XX:\+Use(Parallel|G1|Z)GC ]]; then
-    # Not every JDK has Shenandoah. The serial collector takes less CPU time, but pauses a proxy under full load for 40-110 ms
-    # about once a minute. Choose it if that matters less.
     jvm_options+=(-XX:+UseSerialGC -Xms40m -Xmn16m -XX:+AlwaysPreTouch)
   fi
 }

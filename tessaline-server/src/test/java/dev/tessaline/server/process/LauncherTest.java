@@ -63,19 +63,14 @@ class LauncherTest {
                 .contains("-Xmx%s ".formatted(expectedLimit));
     }
 
-    /** The script stands for a JDK that accepts or refuses the option of Shenandoah. */
     @ParameterizedTest
     @CsvSource({
-        "'', 0, -XX:+UseShenandoahGC",
-        "'', 1, -XX:+UseSerialGC",
-        "-XX:+UseSerialGC, 0, -XX:+UseSerialGC",
-        "-XX:+UseG1GC, 0, -XX:+UseG1GC",
-        "-XX:+UseG1GC, 1, -XX:+UseG1GC"
+        "'', -XX:+UseSerialGC",
+        "-XX:+UseShenandoahGC, -XX:+UseShenandoahGC",
+        "-XX:+UseSerialGC, -XX:+UseSerialGC",
+        "-XX:+UseG1GC, -XX:+UseG1GC"
     })
-    void proxyGetsOneCollectorThatItsJdkHas(String javaOptions, int javaExitCode, String expectedOption)
-            throws Exception {
-        writeJavaScript("exit " + javaExitCode);
-
+    void proxyGetsOneCollector(String javaOptions, String expectedOption) throws Exception {
         assertThat(runScript("""
                 TESSALINE_JAVA_OPTS='%s'; jvm_options=(); add_proxy_jvm_options
                 printf '%%s\\n' "${jvm_options[@]}" $TESSALINE_JAVA_OPTS | grep 'Use.*GC$' | sort -u""".formatted(javaOptions))).isEqualTo(expectedOption);
