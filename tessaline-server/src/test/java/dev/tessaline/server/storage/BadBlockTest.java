@@ -7,12 +7,16 @@ import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.RecordExtension;
 import dev.tessaline.core.store.StorageException;
+import dev.tessaline.core.store.Version;
 import dev.tessaline.server.storage.clone.BlobFileCheck;
 import dev.tessaline.server.storage.cold.ColdStore;
 import dev.tessaline.server.storage.cold.TableSalvage;
+import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.LostRangesFile;
+import dev.tessaline.server.storage.format.ColdFamily;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,12 +27,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.SstFileReader;
 
 @Tag("slow")
 class BadBlockTest {
@@ -72,6 +86,70 @@ class BadBlockTest {
         assertThat(directory.resolve("damaged/DAMAGE")).exists();
         compactTables();
         assertThat(assertOnlyLostRangesAreMissing()).isEqualTo(RangeSet.EMPTY);
+    }
+
+    /** The first file of the promises also holds the checkpoint row. */
+    @ParameterizedTest
+    @CsvSource({"CHECKPOINT, false", "CHECKPOINT, true", "PURGE_CANDIDATES, false", "PURGE_CANDIDATES, true"})
+    void badBlockOfAnIndexCostsNoRecord(ColdFamily family, boolean exceedsCopyLimit) throws Exception {
+        var promise = RecordExtension.ofPromise(new Version(Long.MAX_VALUE / 2, 1));
+        for (KeyedValue record : TestStore.createRecords(0, TOTAL_BYTES / 500, 500)) {
+            records.add(new KeyedValue(record.key(), record.value().withExtension(promise)));
+        }
+        Path tables = directory.resolve("records/tables");
+        try (var store = new TestStore(directory, StorageSettings.DEFAULT)) {
+            store.writeAll(records);
+        }
+        new TestStore(directory).close();
+        compactTables();
+        int indexedCount = countIndexRows(family);
+        assertThat(indexedCount).isGreaterThan(records.size() / 2);
+        Path file = findLargestTable(family);
+        TestFiles.invertByte(file, Files.size(file) / 2);
+        try (DataDirectory files = DataDirectory.open(directory)) {
+            files.writeDamageReport(
+                    new CorruptionException(tables, "block checksum mismatch in " + file.getFileName()));
+        }
+
+        assertThat(trySalvage(exceedsCopyLimit ? TOTAL_BYTES / 2 : Long.MAX_VALUE))
+                .isTrue();
+
+        assertThat(countIndexRows(family)).isEqualTo(indexedCount);
+        assertThat(assertOnlyLostRangesAreMissing()).isEqualTo(RangeSet.EMPTY);
+    }
+
+    private int countIndexRows(ColdFamily family) throws RocksDBException {
+        List<ColumnFamilyHandle> handles = new ArrayList<>();
+        var descriptors = List.of(
+                new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY),
+                new ColumnFamilyDescriptor(family.getStoredName()));
+        try (RocksDB rocks =
+                        RocksDB.openReadOnly(directory.resolve("records/tables").toString(), descriptors, handles);
+                RocksIterator rows = rocks.newIterator(handles.getLast())) {
+            int rowCount = 0;
+            for (rows.seekToFirst(); rows.isValid(); rows.next()) {
+                rowCount++;
+            }
+            rows.status();
+            return rowCount;
+        }
+    }
+
+    private Path findLargestTable(ColdFamily family) throws IOException, RocksDBException {
+        List<Path> tables = new ArrayList<>();
+        try (var options = new Options();
+                DirectoryStream<Path> files = Files.newDirectoryStream(directory.resolve("records/tables"), "*.sst")) {
+            for (Path file : files) {
+                try (var reader = new SstFileReader(options)) {
+                    reader.open(file.toString());
+                    if (Arrays.equals(reader.getTableProperties().getColumnFamilyName(), family.getStoredName())) {
+                        tables.add(file);
+                    }
+                }
+            }
+        }
+        return Collections.max(
+                tables, Comparator.comparingLong(file -> file.toFile().length()));
     }
 
     @Test

@@ -7,6 +7,10 @@ import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.StorageException;
+import dev.tessaline.server.storage.cold.TableSalvage;
+import dev.tessaline.server.storage.directory.DataDirectory;
+import dev.tessaline.server.storage.memory.StorageSettings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -40,6 +44,9 @@ class IoErrorTest {
         FAILED_SYNC_OF_A_LOAD_BEFORE_A_RESTART,
         BAD_BLOCK_OF_A_TABLE,
         BAD_BLOCK_OF_THE_LOG,
+        OUTAGE_AS_A_SALVAGE_OPENS_THE_TABLES,
+        OUTAGE_AS_A_SALVAGE_COPIES_ROWS,
+        OUTAGE_AS_A_SALVAGE_READS_A_BLOB_FILE,
         UNREADABLE_TABLES_AT_A_START,
         UNREADABLE_TABLES_WHILE_RUNNING,
         ONE_OF_MANY_TABLES_CANNOT_BE_OPENED
@@ -72,6 +79,9 @@ class IoErrorTest {
                 case FAILED_SYNC_OF_A_LOAD_BEFORE_A_RESTART -> child.failSyncOfLoad(1, true);
                 case BAD_BLOCK_OF_A_TABLE -> child.failBlockOfTable();
                 case BAD_BLOCK_OF_THE_LOG -> child.failBlockOfLog();
+                case OUTAGE_AS_A_SALVAGE_OPENS_THE_TABLES -> child.failReadsOfSalvage(".sst", 0, Long.MAX_VALUE);
+                case OUTAGE_AS_A_SALVAGE_COPIES_ROWS -> child.failReadsOfSalvage(".sst", 30, Long.MAX_VALUE);
+                case OUTAGE_AS_A_SALVAGE_READS_A_BLOB_FILE -> child.failReadsOfSalvage(".blob", 0, 3_000_000);
                 case UNREADABLE_TABLES_AT_A_START -> child.failTablesAtStart();
                 case ONE_OF_MANY_TABLES_CANNOT_BE_OPENED -> child.failOpeningOfTable();
                 case UNREADABLE_TABLES_WHILE_RUNNING -> child.failTablesWhileRunning();
@@ -118,6 +128,33 @@ class IoErrorTest {
                                 .findAny()
                                 .orElseThrow(),
                         RECORDS);
+            }
+        }
+
+        /** The salvage may fail, but it must not take the outage for damage. */
+        private void failReadsOfSalvage(String suffix, int successfulReadCount, long maxCopyBytes) throws Exception {
+            int valueBytes = suffix.equals(".blob") ? 5000 : 3000;
+            List<KeyedValue> records = TestStore.createRecords(0, 1500, valueBytes);
+            try (var store = new TestStore(dataDirectory, StorageSettings.DEFAULT)) {
+                store.writeAll(records);
+            }
+            try (var store = new TestStore(dataDirectory)) {
+                Path file = TestFiles.findLargestFile(dataDirectory.resolve("records/tables"), suffix);
+                TestFiles.invertByte(file, Files.size(file) / 2);
+                assertThatThrownBy(store::scanAll).hasCauseInstanceOf(StorageException.class);
+            }
+            Files.writeString(ruleFile, "flaky %s %d 0".formatted(suffix, successfulReadCount));
+            try (DataDirectory files = DataDirectory.open(dataDirectory)) {
+                assertThat(TableSalvage.trySalvage(files, TestStore.SMALL, maxCopyBytes))
+                        .isTrue();
+            } catch (IOException e) {
+                assertThat(e).hasMessageContaining("Input/output error");
+            }
+            Files.delete(ruleFile);
+
+            try (var store = new TestStore(dataDirectory)) {
+                assertThat(store.getCondition()).isEqualTo(DiskCondition.INTACT);
+                assertThat(store.scanAll().size()).isGreaterThan(records.size() * 95 / 100);
             }
         }
 

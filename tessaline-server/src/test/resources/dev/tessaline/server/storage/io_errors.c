@@ -3,6 +3,7 @@
 //   read SUBSTRING START END   fails each positional read that overlaps those offsets, in files whose path has SUBSTRING
 //   sync SUBSTRING 0 0         fails one sync of such a file, on a thread that has linked a table file since the rule exists
 //   open SUBSTRING 0 0         fails each opening of such a file
+//   flaky SUBSTRING COUNT 0    fails the positional reads of such files for 300 ms, after COUNT of them have succeeded
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -11,9 +12,12 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/syscall.h>
+#include <time.h>
 #include <unistd.h>
 
 static __thread int has_linked;
+
+static long rule_start;
 
 static int matches_rule(const char *operation, int descriptor, long offset, long length) {
     char rule_operation[16], substring[256], link_path[64], path[4096] = "";
@@ -24,14 +28,29 @@ static int matches_rule(const char *operation, int descriptor, long offset, long
     }
     int field_count = fscanf(file, "%15s %255s %ld %ld", rule_operation, substring, &start, &end);
     fclose(file);
+    rule_start = start;
     sprintf(link_path, "/proc/self/fd/%d", descriptor);
     return field_count == 4 && strcmp(operation, rule_operation) == 0 && readlink(link_path, path, sizeof path - 1) > 0 &&
            strstr(path, substring) && offset <= end && offset + length >= start;
 }
 
+static int is_in_outage(int descriptor) {
+    static long read_count, end_millis;
+    if (!matches_rule("flaky", descriptor, 0, 1L << 60)) {
+        return 0;
+    }
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    long now_millis = now.tv_sec * 1000 + now.tv_nsec / 1000000;
+    if (read_count++ == rule_start) {
+        end_millis = now_millis + 300;
+    }
+    return now_millis < end_millis;
+}
+
 ssize_t pread(int descriptor, void *buffer, size_t length, off_t offset) {
     ssize_t byte_count = syscall(SYS_pread64, descriptor, buffer, length, offset);
-    if (byte_count > 0 && matches_rule("read", descriptor, offset, byte_count - 1)) {
+    if (byte_count > 0 && (matches_rule("read", descriptor, offset, byte_count - 1) || is_in_outage(descriptor))) {
         errno = EIO;
         return -1;
     }

@@ -3,6 +3,9 @@ package dev.tessaline.server.storage.cold;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.server.storage.directory.BadBlockCheck;
+import dev.tessaline.server.storage.directory.CorruptionException;
+import dev.tessaline.server.storage.directory.ReadFailureException;
 import dev.tessaline.server.storage.format.RowCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -28,6 +31,8 @@ record BlobFile(Path path) {
     private static final int HEADER_CRC_OFFSET = 24;
     private static final int BODY_CRC_OFFSET = 28;
     private static final int BLOCK_BYTES = 4096;
+    private static final int CHUNK_BYTES = 1 << 20;
+    private static final int MAX_READ_ATTEMPT_COUNT = 10;
 
     /** The bytes between two valid records, and the tokens that their keys can have. */
     record Damage(BlobFile file, int startOffset, int endOffset, TokenRange tokens) {
@@ -69,7 +74,7 @@ record BlobFile(Path path) {
                 bytes.get(offset + RECORD_HEADER_BYTES, rowKey);
                 long token = RowCodec.decodeKey(rowKey, rowKey.length).getToken();
                 if (token < previousToken) {
-                    throw new IOException("the keys of %s are out of order at offset %d".formatted(path, offset));
+                    throw new CorruptionException(path, "the keys are out of order at offset " + offset);
                 }
                 if (offset > validEndOffset) {
                     damage.add(new Damage(this, validEndOffset, offset, new TokenRange(previousToken, token)));
@@ -100,23 +105,49 @@ record BlobFile(Path path) {
         return valid ? RECORD_HEADER_BYTES + bodyBytes : 0;
     }
 
-    /** Returns the contents, with zeros for the blocks that cannot be read. A file is about as large as a memtable. */
+    /** Returns the contents, with zeros for the blocks that are proved bad. A file is about as large as a memtable. */
     private ByteBuffer readBlocks() throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
             ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(channel.size()));
-            int stepBytes = 1 << 20;
-            while (bytes.position() < bytes.capacity()) {
-                bytes.limit(Math.min(bytes.capacity(), (bytes.position() + stepBytes) & -stepBytes));
-                try {
-                    if (channel.read(bytes, bytes.position()) < 0) {
-                        break;
+            List<Integer> failedOffsets = new ArrayList<>();
+            for (int start = 0; start < bytes.capacity(); start += CHUNK_BYTES) {
+                if (!tryRead(channel, bytes, start, CHUNK_BYTES)) {
+                    for (int offset = start;
+                            offset < Math.min(bytes.capacity(), start + CHUNK_BYTES);
+                            offset += BLOCK_BYTES) {
+                        failedOffsets.add(offset);
                     }
-                } catch (IOException e) {
-                    bytes.position(stepBytes == BLOCK_BYTES ? bytes.limit() : bytes.position());
-                    stepBytes = BLOCK_BYTES;
                 }
             }
-            return bytes.clear().order(LITTLE_ENDIAN);
+            // The other blocks fail both before and after the proof of the first, so they need none of their own.
+            boolean provedBad = false;
+            for (int attempt = 0; true; attempt++) {
+                failedOffsets.removeIf(offset -> tryRead(channel, bytes, offset, BLOCK_BYTES));
+                if (provedBad || failedOffsets.isEmpty()) {
+                    return bytes.order(LITTLE_ENDIAN);
+                }
+                String message = "cannot read offset %d of %s".formatted(failedOffsets.getFirst(), path);
+                var failure = new ReadFailureException(
+                        path, failedOffsets.getFirst(), BLOCK_BYTES, message, new IOException(message));
+                if (attempt == MAX_READ_ATTEMPT_COUNT) {
+                    throw failure;
+                }
+                provedBad = BadBlockCheck.awaitVerdict(failure);
+            }
+        }
+    }
+
+    private static boolean tryRead(FileChannel channel, ByteBuffer bytes, int offset, int maxBytes) {
+        ByteBuffer part = bytes.slice(offset, Math.min(maxBytes, bytes.capacity() - offset));
+        try {
+            while (part.hasRemaining()) {
+                if (channel.read(part, offset + part.position()) < 0) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (IOException e) {
+            return false;
         }
     }
 

@@ -516,7 +516,16 @@ public final class RocksDatabase implements Closeable {
         }
     }
 
-    private IOException translateError(RocksDBException error) {
+    /** Returns whether {@code error} says that bytes were read and are wrong, and not that they could not be read. */
+    static boolean isInvalidData(RocksDBException error) {
+        String message = String.valueOf(error.getMessage());
+        return error.getStatus() != null
+                && error.getStatus().getCode() == Status.Code.Corruption
+                && !ACCESS_FAILURE_PATTERN.matcher(message).find()
+                && !message.contains(MISSING_FILE_MESSAGE);
+    }
+
+    IOException translateError(RocksDBException error) {
         String message = handle.restorePaths(String.valueOf(error.getMessage()));
         Status status = error.getStatus();
         // The binding has no constant for CompactionTooLarge, with which RocksDB refuses one that exceeds the free

@@ -2,12 +2,18 @@ package dev.tessaline.server.storage.cold;
 
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.server.storage.directory.BadBlockCheck;
+import dev.tessaline.server.storage.directory.ReadFailureException;
 import dev.tessaline.server.storage.format.ColdFamily;
 import dev.tessaline.server.storage.format.RowCodec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
@@ -15,12 +21,14 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.SstFileWriter;
 
 /**
- * The readable rows of one family in one range, in new table files.
+ * The readable rows of one family in one range, in new table files. Unreadable rows of an index are derived from the records again.
  *
  * @param missingRanges the parts that are unreadable, or beyond the limit on the size of the copy
  */
 record RowCopy(ColdFamily family, List<Path> files, RangeSet missingRanges) {
     private static final long FILE_BYTES = 128L << 20;
+
+    private static final int MAX_RETRY_COUNT_PER_ROW = 10;
 
     /** Copies about {@code maxBytes} of uncompressed rows at most to files whose names start with {@code pathPrefix}. */
     static RowCopy create(
@@ -37,8 +45,16 @@ record RowCopy(ColdFamily family, List<Path> files, RangeSet missingRanges) {
                     var fileOptions = new EnvOptions();
                     var writer = new SstFileWriter(fileOptions, options)) {
                 var output = new Output(writer, pathPrefix);
-                RangeSet missingRanges = copyRange(snapshot, family, range, maxBytes, output);
-                output.finishFile();
+                var copier = new Copier(source, snapshot, family, maxBytes, output);
+                RangeSet missingRanges = copier.copyRange(family, range);
+                if (RowCodec.isIndexFamily(family)) {
+                    // One block of a sparse index spans the tokens of many readable records.
+                    RangeSet unreadableRanges = missingRanges;
+                    missingRanges = RangeSet.EMPTY;
+                    for (TokenRange unreadableRange : unreadableRanges.getRanges()) {
+                        missingRanges = missingRanges.union(copier.copyRange(ColdFamily.RECORDS, unreadableRange));
+                    }
+                }
                 return new RowCopy(family, output.files, missingRanges);
             }
         });
@@ -50,47 +66,98 @@ record RowCopy(ColdFamily family, List<Path> files, RangeSet missingRanges) {
         }
     }
 
-    /** After a failure, the attempts to resume are twice as far apart each time. So at most twice the bad block is lost. */
-    private static RangeSet copyRange(
-            ColdSnapshot snapshot, ColdFamily family, TokenRange range, long maxBytes, Output output)
-            throws RocksDBException {
-        List<TokenRange> missingRanges = new ArrayList<>();
-        long startToken = range.first();
-        long stepTokens = 1;
-        while (true) {
-            long lastToken = startToken;
-            ColdSnapshot.RangeIterator rows =
-                    snapshot.openIterator(family, new TokenRange(startToken, range.last()), null);
-            try {
-                RocksIterator iterator = rows.iterator();
-                for (; iterator.isValid() && output.totalBytes < maxBytes; iterator.next()) {
-                    byte[] rowKey = iterator.key();
-                    output.addRow(rowKey, iterator.value());
-                    lastToken = RowCodec.decodeKey(rowKey, Long.BYTES).getToken();
-                    stepTokens = 1;
-                }
-                if (!iterator.isValid() && hasNoError(iterator)) {
-                    return RangeSet.of(missingRanges);
-                }
-            } finally {
-                rows.close();
-            }
-            if (output.totalBytes >= maxBytes || Long.compareUnsigned(range.last() - lastToken, stepTokens) < 0) {
-                missingRanges.add(new TokenRange(lastToken, range.last()));
-                return RangeSet.of(missingRanges);
-            }
-            startToken = lastToken + stepTokens;
-            missingRanges.add(new TokenRange(lastToken, startToken - 1));
-            stepTokens = Math.min(2 * stepTokens, 1L << 60);
-        }
-    }
+    private static final class Copier {
+        private final RocksDatabase source;
+        private final ColdSnapshot snapshot;
+        private final ColdFamily outputFamily;
+        private final long maxBytes;
+        private final Output output;
 
-    private static boolean hasNoError(RocksIterator iterator) {
-        try {
-            iterator.status();
-            return true;
-        } catch (RocksDBException e) {
-            return false;
+        /** The messages of the reads whose blocks are proved bad. Each names a file and an offset. */
+        private final Set<String> badBlockMessages = new HashSet<>();
+
+        Copier(RocksDatabase source, ColdSnapshot snapshot, ColdFamily outputFamily, long maxBytes, Output output) {
+            this.source = source;
+            this.snapshot = snapshot;
+            this.outputFamily = outputFamily;
+            this.maxBytes = maxBytes;
+            this.output = output;
+        }
+
+        /**
+         * Returns the missing parts of {@code range}. After a bad block, the attempts to resume are twice as far apart each time. So
+         * at most twice the bad block is lost. After any other failure the copy resumes at the same row.
+         */
+        RangeSet copyRange(ColdFamily family, TokenRange range) throws RocksDBException, IOException {
+            List<TokenRange> missingRanges = new ArrayList<>();
+            long startToken = range.first();
+            long stepTokens = 1;
+            Key lastKey = null;
+            int retryCount = 0;
+            while (true) {
+                RocksDBException error;
+                ColdSnapshot.RangeIterator rows =
+                        snapshot.openIterator(family, new TokenRange(startToken, range.last()), lastKey);
+                try {
+                    RocksIterator iterator = rows.iterator();
+                    for (; iterator.isValid() && output.totalBytes < maxBytes; iterator.next()) {
+                        byte[] rowKey = iterator.key();
+                        lastKey = RowCodec.decodeKey(rowKey, rowKey.length);
+                        byte[] row = family == outputFamily
+                                ? iterator.value()
+                                : RowCodec.deriveIndexRow(outputFamily, lastKey, iterator.value());
+                        if (row != null) {
+                            output.addRow(rowKey, row);
+                        }
+                        startToken = lastKey.getToken();
+                        stepTokens = 1;
+                        retryCount = 0;
+                    }
+                    error = findError(iterator);
+                    if (!iterator.isValid() && error == null) {
+                        break;
+                    }
+                } finally {
+                    rows.close();
+                }
+                if (error != null && !isBadBlock(error)) {
+                    if (++retryCount > MAX_RETRY_COUNT_PER_ROW) {
+                        throw error;
+                    }
+                } else if (output.totalBytes >= maxBytes
+                        || Long.compareUnsigned(range.last() - startToken, stepTokens) < 0) {
+                    missingRanges.add(new TokenRange(startToken, range.last()));
+                    break;
+                } else {
+                    missingRanges.add(new TokenRange(startToken, startToken + stepTokens - 1));
+                    startToken += stepTokens;
+                    stepTokens = Math.min(2 * stepTokens, 1L << 60);
+                }
+            }
+            output.finishFile();
+            return RangeSet.of(missingRanges);
+        }
+
+        /** Returns false once the failed read has succeeded, and throws for an error that proves nothing about a block. */
+        private boolean isBadBlock(RocksDBException error) throws IOException {
+            String message = String.valueOf(error.getMessage());
+            if (RocksDatabase.isInvalidData(error) || badBlockMessages.contains(message)) {
+                return true;
+            }
+            IOException failure = source.translateError(error);
+            if (!(failure instanceof ReadFailureException readFailure)) {
+                throw failure;
+            }
+            return BadBlockCheck.awaitVerdict(readFailure) && badBlockMessages.add(message);
+        }
+
+        private static @Nullable RocksDBException findError(RocksIterator iterator) {
+            try {
+                iterator.status();
+                return null;
+            } catch (RocksDBException e) {
+                return e;
+            }
         }
     }
 

@@ -2,6 +2,8 @@ package dev.tessaline.server.storage.cold;
 
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.server.storage.directory.BadBlockCheck;
+import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.LostRangesFile;
 import dev.tessaline.server.storage.format.ColdFamily;
@@ -10,17 +12,18 @@ import dev.tessaline.server.storage.memory.StorageSettings;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.LiveFileMetaData;
@@ -59,11 +62,16 @@ public final class TableSalvage {
         this.lostRangesFile = new LostRangesFile(directory);
     }
 
-    /** Returns whether the reported damage is now limited to the ranges in the {@link LostRangesFile}. It may be repeated. */
-    public static boolean trySalvage(DataDirectory directory, StorageSettings settings, long maxCopyBytes) {
+    /**
+     * Returns whether the reported damage is now limited to the ranges in the {@link LostRangesFile}. It may be repeated.
+     *
+     * @throws IOException for a failure that proves no damage, after which the caller must keep the records
+     */
+    public static boolean trySalvage(DataDirectory directory, StorageSettings settings, long maxCopyBytes)
+            throws IOException {
         try (var options = new ColdOptions(settings)) {
-            return new TableSalvage(directory, options, maxCopyBytes).salvageTables();
-        } catch (IOException e) {
+            return BadBlockCheck.callAndClassify(new TableSalvage(directory, options, maxCopyBytes)::salvageTables);
+        } catch (CorruptionException e) {
             LOGGER.warn("Cannot limit the damage to a part of the records: {}", e.getMessage());
             return false;
         }
@@ -86,8 +94,9 @@ public final class TableSalvage {
         try (RocksDatabase tables = openTables(directory.getTablesDirectory())) {
             long fileBytes = tables.read((rocks, _) -> rocks.getAggregatedLongProperty("rocksdb.live-sst-files-size")
                     + rocks.getAggregatedLongProperty("rocksdb.live-blob-file-size"));
-            long freeBytes = Files.getFileStore(directory.getTablesDirectory()).getUsableSpace();
-            if (fileBytes <= Math.min(maxCopyBytes, freeBytes / 2)) {
+            FileStore volume = Files.getFileStore(directory.getTablesDirectory());
+            if (fileBytes <= Math.min(maxCopyBytes, volume.getUsableSpace() / 2)
+                    && volume.equals(Files.getFileStore(directory.getRecordsDirectory()))) {
                 replaceTables(tables);
             } else if (inBlobFile) {
                 // RocksDB does not name the file of a record with a wrong checksum.
@@ -138,25 +147,53 @@ public final class TableSalvage {
             return;
         }
         LiveFileMetaData file = match.get();
-        // RocksDB deletes no file of level 0, and the checkpoint row is in no range.
-        if (file.level() == 0 || file.smallestKey().length < Long.BYTES) {
-            throw new IOException("%s spans all tokens, and the tables are too large to copy".formatted(name));
+        // RocksDB deletes no file of level 0.
+        if (file.level() == 0) {
+            throw new CorruptionException(
+                    directory.getTablesDirectory(),
+                    "%s is in level 0, and the tables are too large to copy".formatted(name));
         }
         ColdFamily family = Stream.of(ColdFamily.values())
                 .filter(candidate -> Arrays.equals(candidate.getStoredName(), file.columnFamilyName()))
                 .findAny()
                 .orElseThrow();
-        var range = new TokenRange(RowCodec.decodeToken(file.smallestKey()), RowCodec.decodeToken(file.largestKey()));
+        var range = new TokenRange(decodeBound(file.smallestKey()), decodeBound(file.largestKey()));
+        boolean hasCheckpointRow = Arrays.equals(file.smallestKey(), CHECKPOINT_KEY);
+        if (hasCheckpointRow) {
+            // The next flush puts this copy in level 0, where it outlasts the file.
+            writeCheckpointRow(tables, readCheckpointRow(tables));
+        }
         rewriteRange(
                 tables,
                 family,
                 range,
                 (rocks, families) -> rocks.deleteFilesInRanges(
                         family.getHandle(families),
-                        List.of(RowCodec.encodeLowerBound(range, null), RowCodec.encodeUpperBound(range)),
+                        List.of(
+                                hasCheckpointRow ? CHECKPOINT_KEY : RowCodec.encodeLowerBound(range, null),
+                                RowCodec.encodeUpperBound(range)),
                         false));
         if (listLiveFiles(tables).contains(file.fileName())) {
-            throw new IOException("RocksDB has not deleted " + name);
+            throw new CorruptionException(directory.getTablesDirectory(), "RocksDB has not deleted " + name);
+        }
+    }
+
+    /** The checkpoint row precedes all tokens. */
+    private static long decodeBound(byte[] rowKey) {
+        return rowKey.length < Long.BYTES ? Long.MIN_VALUE : RowCodec.decodeToken(rowKey);
+    }
+
+    private static byte @Nullable [] readCheckpointRow(RocksDatabase tables) throws IOException {
+        return tables.<byte @Nullable []>read(
+                (rocks, families) -> rocks.get(ColdFamily.CHECKPOINT.getHandle(families), CHECKPOINT_KEY));
+    }
+
+    private static void writeCheckpointRow(RocksDatabase tables, byte @Nullable [] row) throws IOException {
+        if (row != null) {
+            try (WriteOptions writeOptions = new WriteOptions().setDisableWAL(true)) {
+                tables.write((rocks, families) ->
+                        rocks.put(ColdFamily.CHECKPOINT.getHandle(families), writeOptions, CHECKPOINT_KEY, row));
+            }
         }
     }
 
@@ -174,32 +211,27 @@ public final class TableSalvage {
         lostRangesFile.writeRanges(earlierRanges.union(copy.missingRanges()));
     }
 
-    /** Copies all families to a new directory, closes {@code tables}, and puts that directory in their place. */
+    /** Copies all families to a new directory, and replaces the files of {@code tables} with those. */
     private void replaceTables(RocksDatabase tables) throws IOException {
-        byte[] checkpointRow = Objects.requireNonNullElse(
-                tables.read((rocks, families) -> rocks.get(ColdFamily.CHECKPOINT.getHandle(families), CHECKPOINT_KEY)),
-                new byte[0]);
+        byte[] checkpointRow = readCheckpointRow(tables);
         Path loadDirectory = directory.resetLoadDirectory();
         RangeSet missingRanges = RangeSet.EMPTY;
-        try (RocksDatabase target = openTables(loadDirectory.resolve("tables"));
-                WriteOptions writeOptions = new WriteOptions().setDisableWAL(true)) {
+        try (RocksDatabase target = openTables(loadDirectory.resolve("tables"))) {
             for (ColdFamily family : ColdFamily.values()) {
                 RowCopy copy = RowCopy.create(
                         tables, options, family, TokenRange.ALL, Long.MAX_VALUE, loadDirectory.resolve(family.name()));
                 copy.ingestInto(target);
                 missingRanges = missingRanges.union(copy.missingRanges());
             }
-            if (checkpointRow.length > 0) {
-                target.write((rocks, families) -> rocks.put(
-                        ColdFamily.CHECKPOINT.getHandle(families), writeOptions, CHECKPOINT_KEY, checkpointRow));
-            }
+            writeCheckpointRow(target, checkpointRow);
             eraseRows(target, List.of(ColdFamily.values()), missingRanges);
         }
-        tables.close();
-        RangeSet earlierRanges = lostRangesFile.readRanges().orElse(RangeSet.EMPTY);
-        lostRangesFile.writeRanges(RangeSet.ALL);
-        directory.replaceTables(loadDirectory.resolve("tables"));
-        lostRangesFile.writeRanges(earlierRanges.union(missingRanges));
+        lostRangesFile.writeRanges(
+                lostRangesFile.readRanges().orElse(RangeSet.EMPTY).union(missingRanges));
+        if (!missingRanges.isEmpty()) {
+            directory.linkDamagedTables(tables.listLiveFiles());
+        }
+        tables.replaceFiles(loadDirectory.resolve("tables"));
     }
 
     /** Also makes all earlier changes durable. */

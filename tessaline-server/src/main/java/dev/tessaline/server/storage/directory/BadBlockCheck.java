@@ -31,6 +31,8 @@ public final class BadBlockCheck {
     private static final int CONFIRMING_ATTEMPT_COUNT = 10;
     private static final int MAX_CONTROL_FILE_COUNT = 8;
 
+    private static final int MAX_ATTEMPT_COUNT = 3 * CONFIRMING_ATTEMPT_COUNT;
+
     private final ReadFailureException failure;
     private int confirmingCount;
     private volatile boolean failedAgain;
@@ -56,6 +58,26 @@ public final class BadBlockCheck {
             }
             throw e;
         }
+    }
+
+    /**
+     * Repeats the failed read until it succeeds or its block is proved bad, and returns whether it is bad.
+     *
+     * @throws ReadFailureException if neither happens within {@link #MAX_ATTEMPT_COUNT} attempts, as on a wholly failed disk
+     */
+    public static boolean awaitVerdict(ReadFailureException failure) throws ReadFailureException {
+        var check = new BadBlockCheck(failure);
+        try {
+            for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+                LockSupport.parkNanos(ATTEMPT_INTERVAL.toNanos());
+                if (check.retryRead()) {
+                    return false;
+                }
+            }
+        } catch (CorruptionException e) {
+            return true;
+        }
+        throw failure;
     }
 
     public boolean hasFailedAgain() {

@@ -180,17 +180,15 @@ public final class DataDirectory implements Closeable {
         return Files.createDirectories(path);
     }
 
-    /** Deletes the closed tables, and moves the directory {@code newTables} to their path. A crash can leave no tables. */
-    public void replaceTables(Path newTables) throws IOException {
-        if (Files.isSymbolicLink(getTablesDirectory())) {
-            throw new IOException("%s is a symbolic link, which cannot be replaced".formatted(getTablesDirectory()));
-        }
+    /** Keeps {@code tableFiles} among the quarantined records, in place of those of an earlier salvage. */
+    public void linkDamagedTables(List<Path> tableFiles) throws IOException {
         checkNotReplaced();
-        Path oldTables = newTables.resolveSibling("replaced");
-        Files.move(getTablesDirectory(), oldTables, StandardCopyOption.ATOMIC_MOVE);
-        fileKeys.remove(getTablesDirectory());
-        DurableFiles.syncParentDirectory(Files.move(newTables, getTablesDirectory(), StandardCopyOption.ATOMIC_MOVE));
-        Directories.deleteRecursively(oldTables);
+        Path target = getRecordsDirectory().resolve(DAMAGED_NAME).resolve("unsalvaged-tables");
+        Directories.deleteRecursively(target);
+        Files.createDirectories(target);
+        for (Path file : tableFiles) {
+            Files.createLink(target.resolve(file.getFileName()), file);
+        }
     }
 
     /** Makes the next opening salvage or quarantine the records, unless only metadata is damaged, which each opening verifies. */

@@ -59,14 +59,34 @@ public final class RowCodec {
         } else {
             consumer.acceptRow(ColdFamily.RECORDS, encodeValue(value));
         }
-        // Earlier releases also wrote this row for permanent tombstones, so those still count as having side rows.
-        boolean permanent = value.isTombstone() && value.version().hasReportHistory();
-        if ((isPurgeCandidate(value.isTombstone(), value.expiresAtMillis()) && !permanent) || value.hasOpenPromise()) {
+        if (hasPurgeRow(value.version(), value.isTombstone(), value.expiresAtMillis(), value.hasOpenPromise())) {
             consumer.acceptRow(ColdFamily.PURGE_CANDIDATES, encodeHeader(value));
         }
         if (!value.extension().promise().isNone()) {
             consumer.acceptRow(ColdFamily.CHECKPOINT, NO_BYTES);
         }
+    }
+
+    /** Returns whether the rows of {@code family} are a function of those of {@link ColdFamily#RECORDS}. */
+    public static boolean isIndexFamily(ColdFamily family) {
+        return family == ColdFamily.PURGE_CANDIDATES || family == ColdFamily.CHECKPOINT;
+    }
+
+    /** Returns the row that the record in {@code recordRow} has in {@code indexFamily}, or null. */
+    public static byte @Nullable [] deriveIndexRow(ColdFamily indexFamily, Key key, byte[] recordRow) {
+        RecordHeader header = decodeHeader(key, recordRow);
+        if (indexFamily == ColdFamily.CHECKPOINT) {
+            return header.extension().promise().isNone() ? null : NO_BYTES;
+        }
+        return hasPurgeRow(header.version(), header.tombstone(), header.expiresAtMillis(), header.hasOpenPromise())
+                ? Arrays.copyOf(recordRow, getHeaderBytes(recordRow))
+                : null;
+    }
+
+    /** Earlier releases also wrote this row for permanent tombstones, so those still count as having side rows. */
+    private static boolean hasPurgeRow(Version version, boolean tombstone, long expiresAtMillis, boolean openPromise) {
+        boolean permanent = tombstone && version.hasReportHistory();
+        return (isPurgeCandidate(tombstone, expiresAtMillis) && !permanent) || openPromise;
     }
 
     public static boolean isLarge(int valueLength) {
