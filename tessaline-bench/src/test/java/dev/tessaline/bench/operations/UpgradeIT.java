@@ -31,15 +31,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import redis.clients.jedis.Jedis;
 
-/** Upgrades clusters of real processes of releases 0.3.0 to 0.6.0, which it builds from the repository's history. */
+/** Upgrades clusters of real processes of releases 0.3.0 to 0.7.0, which it builds from the repository's history. */
 @Tag("external")
 class UpgradeIT {
-    private static final String RAISE_MESSAGE = "feature level 5, which is now active";
+    private static final String RAISE_MESSAGE = "feature level 6, which is now active";
 
     private static String release3Launcher;
     private static String release4Launcher;
     private static String release5Launcher;
     private static String release6Launcher;
+    private static String release7Launcher;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
@@ -50,11 +51,17 @@ class UpgradeIT {
         release4Launcher = buildCommit("eb2553b");
         release5Launcher = buildCommit("d7bc246f");
         release6Launcher = buildCommit("4030313c");
+        release7Launcher = buildCommit("517e7f29");
     }
 
     @Test
     void rollingUpgradeUnderLoadFailsNoRequest() throws Exception {
         runUpgrade("kill-node", "--launcher", release6Launcher);
+    }
+
+    @Test
+    void rollingUpgradeFromRelease7UnderLoadFailsNoRequest() throws Exception {
+        runUpgrade("kill-node", "--launcher", release7Launcher);
     }
 
     @Test
@@ -134,13 +141,13 @@ class UpgradeIT {
             waitUntilLogged(first, RAISE_MESSAGE);
             NodeProcess oldJoiner = cluster.addNode("r1");
             oldJoiner.start();
-            waitUntilLogged(oldJoiner, "supports feature levels 1 to 4, got 5; upgrade this node");
+            waitUntilLogged(oldJoiner, "supports feature levels 1 to 4, got 6; upgrade this node");
 
             first.terminate();
             first.setLauncher(release6Launcher);
             first.start();
             assertThat(first.awaitExit(TIMEOUT)).isOne();
-            assertThat(first.getLogFile()).content().contains("names the format 'tessaline-data 6'");
+            assertThat(first.getLogFile()).content().contains("names the format 'tessaline-data 7'");
         }
     }
 

@@ -42,7 +42,14 @@ class StoredFormatIT {
     Path directory;
 
     @ParameterizedTest
-    @CsvSource({"format-1.zip, 0", "format-2.zip, 32", "format-3.zip, 32", "format-4.zip, 32", "format-5.zip, 32"})
+    @CsvSource({
+        "format-1.zip, 0",
+        "format-2.zip, 32",
+        "format-3.zip, 32",
+        "format-4.zip, 32",
+        "format-5.zip, 32",
+        "format-6.zip, 32"
+    })
     void servesTheStoredDataAfterAFullStopUpgrade(String archiveName, int loadedKeyCount) throws Exception {
         try (LocalCluster cluster = startStoredCluster(archiveName)) {
             try (Jedis client = connect(cluster)) {
@@ -99,6 +106,26 @@ class StoredFormatIT {
         }
     }
 
+    @Test
+    void keepsTheHashesAndConditionalWritesOfRelease7() throws Exception {
+        try (LocalCluster cluster = startStoredCluster("format-6.zip");
+                Jedis client = connect(cluster)) {
+            checkWritesOfRelease7(client);
+        }
+    }
+
+    /** This is a backup of the cluster in {@code format-6.zip}. */
+    @Test
+    void restoresTheStoredBackupOfRelease7() throws Exception {
+        try (LocalCluster cluster = restoreBackup("backup-2-of-0.7.0.zip");
+                Jedis client = connect(cluster)) {
+            checkKeys(client, "log");
+            checkKeys(client, "tables");
+            checkLoadedKeys(client, 32);
+            checkWritesOfRelease7(client);
+        }
+    }
+
     private LocalCluster startStoredCluster(String archiveName) throws Exception {
         extractArchive(archiveName);
         // The stored member tables name a host that no longer exists; an empty hosts file keeps its lookup off the
@@ -126,8 +153,8 @@ class StoredFormatIT {
             Polling.waitUntil(
                     node + " is at the latest level",
                     LocalCluster.START_TIMEOUT,
-                    () -> Files.readString(node.getLogFile()).contains("feature level 5, which is now active"));
-            assertThat(node.getDataDirectory().resolve("FORMAT")).hasContent("tessaline-data 6");
+                    () -> Files.readString(node.getLogFile()).contains("feature level 6, which is now active"));
+            assertThat(node.getDataDirectory().resolve("FORMAT")).hasContent("tessaline-data 7");
         }
     }
 
@@ -186,6 +213,32 @@ class StoredFormatIT {
         Set<String> keys = scanKeys(client);
         assertThat(keys).noneMatch(key -> key.contains("tessaline-reservation"));
         assertThat(keys).filteredOn(key -> key.startsWith("interrupted:")).hasSize(640);
+    }
+
+    private static void checkWritesOfRelease7(Jedis client) {
+        for (String prefix : List.of("log", "tables")) {
+            assertThat(client.incr(prefix + ":counter")).isEqualTo(4);
+            assertThat(client.get(prefix + ":lock")).isEqualTo("first");
+            assertThat(client.get(prefix + ":transaction")).isEqualTo("ab");
+            assertThat(client.get(prefix + ":imported")).isEqualTo("imported");
+            assertThat(client.pexpireTime(prefix + ":renewed")).isEqualTo(7_258_118_400_000L);
+            assertThat(client.get(prefix + ":renewed")).isEqualTo("z".repeat(10_000));
+            assertThat(client.hgetAll(prefix + ":hash")).isEqualTo(Map.of("kept", "1"));
+
+            String key = prefix + ":sensors";
+            runCommand(
+                    client,
+                    "HSETNEWER",
+                    key,
+                    Long.toString(EVENT_TIME_MILLIS + 1),
+                    "old",
+                    "x",
+                    "new",
+                    "x",
+                    "deleted",
+                    "x");
+            assertThat(client.hgetAll(key)).isEqualTo(Map.of("old", "x", "new", "later"));
+        }
     }
 
     /** Each of these reports was written over an earlier or a later one, by RESTOREREPORT, import or restore. */

@@ -23,10 +23,12 @@ public enum FeatureLevel implements Encodable {
     /** The formats of release 0.6.0. */
     LEVEL_4(4),
     /** The formats of release 0.7.0, in which a record may have a header extension and a promise. */
-    LEVEL_5(5);
+    LEVEL_5(5),
+    /** The formats that follow release 0.7.0. */
+    LEVEL_6(6);
 
     /** The highest level that this release supports. */
-    public static final FeatureLevel LATEST = LEVEL_5;
+    public static final FeatureLevel LATEST = LEVEL_6;
 
     /** The lowest level at which a process of this release is a member. It opens directories of lower levels too. */
     public static final FeatureLevel OLDEST_SERVED = LEVEL_4;

@@ -14,10 +14,8 @@ public final class MessageDispatcher {
     /** Types up to this one serve discovery, so they are also exchanged with processes outside the cluster. */
     private static final int LAST_DISCOVERY_TYPE = 3;
 
-    /** Reserves a founder, which has no cluster yet. */
-    private static final int RESERVE_TYPE = 14;
-
-    private static final int RESERVE_FOR_LEVEL_4_TYPE = 13;
+    /** These reserve a founder, which has no cluster yet. */
+    private static final BitSet RESERVE_TYPES = createTypeSet(13, 14, 23);
 
     /** A proxy's first request, from which it learns its cluster. */
     private static final int GET_VIEW_TYPE = 180;
@@ -115,11 +113,7 @@ public final class MessageDispatcher {
         if (sender.isProxy()) {
             return isAcceptedFromProxy(sender, type);
         }
-        return type <= LAST_DISCOVERY_TYPE
-                || type == GET_VIEW_TYPE
-                || type == RESERVE_TYPE
-                || type == RESERVE_FOR_LEVEL_4_TYPE
-                || isInCluster(sender);
+        return type <= LAST_DISCOVERY_TYPE || type == GET_VIEW_TYPE || RESERVE_TYPES.get(type) || isInCluster(sender);
     }
 
     /** A proxy never raises the level, so a message in a format that is not active here is dropped. */

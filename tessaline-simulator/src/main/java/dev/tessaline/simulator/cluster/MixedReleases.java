@@ -50,11 +50,16 @@ public final class MixedReleases implements NodeObserver {
     }
 
     public static boolean runsOldRelease(SimulatedHost host) {
-        return host.getSupportedLevel() != FeatureLevel.LATEST;
+        return host.getSupportedLevel() == OLD_LEVEL;
     }
 
     public void upgradeNode(SimulatedNode node) {
-        installRelease(node, FeatureLevel.LATEST);
+        upgradeNode(node, FeatureLevel.LATEST);
+    }
+
+    /** Installs the release that supports {@code level}. */
+    public void upgradeNode(SimulatedNode node, FeatureLevel level) {
+        installRelease(node, level);
     }
 
     /** Returns false if the old release would refuse the node's data directory. */
@@ -68,7 +73,8 @@ public final class MixedReleases implements NodeObserver {
 
     @Override
     public void onMetadataStored(SimulatedNode node, MetadataBatch batch) {
-        if (batch.getFeatureLevel() != FeatureLevel.LATEST || !raisedNodes.add(node) || raisedNodes.size() > 1) {
+        FeatureLevel level = batch.getFeatureLevel();
+        if (level == null || OLD_LEVEL.isAtLeast(level) || !raisedNodes.add(node) || raisedNodes.size() > 1) {
             return;
         }
         for (SimulatedNode founder : founders) {

@@ -186,10 +186,10 @@ class MessageFuzzTest {
             cluster.getNode("b1").getNode().getHealthMonitor().start(() -> 0);
             runStep(() -> RARE_EMPTY_REQUEST_TYPES.forEach(type -> sendRequest(type, Empty.INSTANCE)));
             PADDED_REQUEST_TYPES.forEach(type -> sendRequest(type, new Padded<>(Empty.INSTANCE)));
-            // Only a founder of an earlier release gets this type.
-            sendRequest(
-                    NodeMessages.RESERVE_FOR_LEVEL_4.type(),
-                    new NodeMessages.ReservationRequest(new CreationAttempt(1, 1, "a1"), null));
+            // Only a founder of an earlier release gets these types.
+            for (var method : List.of(NodeMessages.RESERVE_FOR_LEVEL_4, NodeMessages.RESERVE_FOR_LEVEL_5)) {
+                sendRequest(method.type(), new NodeMessages.ReservationRequest(new CreationAttempt(1, 1, "a1"), null));
+            }
             // The stores are too small for a clone.
             sendRequest(FileProtocol.CREATE_SNAPSHOT.type(), new FileProtocol.SnapshotId(1));
             sendRequest(FileProtocol.DELETE_SNAPSHOT.type(), new FileProtocol.SnapshotId(1));

@@ -30,8 +30,10 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterCreationTest {
-    private static final Set<Integer> RESERVE_TYPES =
-            Set.of(NodeMessages.RESERVE.type(), NodeMessages.RESERVE_FOR_LEVEL_4.type());
+    private static final Set<Integer> RESERVE_TYPES = Set.of(
+            NodeMessages.RESERVE.type(),
+            NodeMessages.RESERVE_FOR_LEVEL_5.type(),
+            NodeMessages.RESERVE_FOR_LEVEL_4.type());
 
     private final SimulatedCluster cluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
 

@@ -57,6 +57,22 @@ class FeatureLevelTest {
     }
 
     @Test
+    void levelRisesOnlyToTheOneThatEveryMemberSupports() {
+        upgradeNodes("a1", "b1", "c1");
+        releases.upgradeNode(cluster.getNode("a2"), FeatureLevel.LEVEL_5);
+        cluster.runFor(SEVERAL_POLLS);
+        assertThat(getLevels()).containsOnly(FeatureLevel.LEVEL_5);
+        int valueId = cluster.set("a2", "vehicle").getValueId();
+
+        upgradeNodes("a2");
+        cluster.runFor(SEVERAL_POLLS);
+
+        assertThat(getLevels()).containsOnly(FeatureLevel.LEVEL_6);
+        assertThat(cluster.get("b1", "vehicle").getValueId()).isEqualTo(valueId);
+        cluster.verifyFinalState();
+    }
+
+    @Test
     void deadMemberBlocksTheLevelUntilItIsRemoved() {
         upgradeNodes("a1", "b1", "c1");
         cluster.getNode("a2").crash();
@@ -178,7 +194,7 @@ class FeatureLevelTest {
 
         assertThat(cluster.set("a1", "vehicle").isSuccessful()).isTrue();
 
-        assertThat(levelsAtStores).containsOnly(FeatureLevel.LEVEL_5);
+        assertThat(levelsAtStores).containsOnly(FeatureLevel.LATEST);
     }
 
     @Test
@@ -189,7 +205,7 @@ class FeatureLevelTest {
 
         assertThat(cluster.get("c1", "vehicle").isSuccessful()).isTrue();
 
-        assertThat(getLevel(lateNode)).isEqualTo(FeatureLevel.LEVEL_5);
+        assertThat(getLevel(lateNode)).isEqualTo(FeatureLevel.LATEST);
     }
 
     @Test
@@ -224,7 +240,7 @@ class FeatureLevelTest {
 
         cluster.awaitSettled();
 
-        assertThat(levelsAtStores).containsOnly(FeatureLevel.LEVEL_5);
+        assertThat(levelsAtStores).containsOnly(FeatureLevel.LATEST);
         cluster.verifyFinalState();
     }
 
@@ -245,7 +261,7 @@ class FeatureLevelTest {
         assertThat(getLevel5Starts(cluster)).containsOnly(OptionalLong.empty());
 
         cluster.getNetwork().heal();
-        cluster.runUntil("c1 is at level 5", () -> getLevel(lateNode) == FeatureLevel.LEVEL_5);
+        cluster.runUntil("c1 has raised its level", () -> getLevel(lateNode) == FeatureLevel.LATEST);
         long raiseMicros = lateNode.getHost().getWallTimeMicros();
         cluster.runFor(SEVERAL_POLLS);
 
@@ -283,7 +299,8 @@ class FeatureLevelTest {
                         && (packet.source().getProcess().getLocalProcess().isActive(FeatureLevel.LEVEL_5)
                                 || (packet.isReply() && packet.requestType() == GET_LEVELS_TYPE)));
         cluster.runUntil(
-                "three nodes are at level 5", () -> Collections.frequency(getLevels(), FeatureLevel.LEVEL_5) == 3);
+                "three nodes have raised their level",
+                () -> Collections.frequency(getLevels(), FeatureLevel.LATEST) == 3);
         assertThat(getLevel(lateNode)).isEqualTo(FeatureLevel.LEVEL_4);
         return lateNode;
     }

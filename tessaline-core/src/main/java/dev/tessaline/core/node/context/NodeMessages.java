@@ -22,7 +22,7 @@ import dev.tessaline.core.wire.WireWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The calls of this package. Types 1 to 3, 13 and 14 also work between processes that share no cluster. */
+/** The calls of this package. Types 1 to 3, 13, 14 and 23 also work between processes that share no cluster. */
 public final class NodeMessages {
     /** Exchanges candidates. The reply's stamp tells which process, of which cluster, listens at an address. */
     public static final RpcMethod<Hello, Hello> HELLO = new RpcMethod<>(1, Lane.DATAGRAM, Hello::decode, Hello::decode);
@@ -32,6 +32,10 @@ public final class NodeMessages {
 
     /** Asks a blank process to become a founder for no other attempt to create a cluster. */
     public static final RpcMethod<ReservationRequest, Reservation> RESERVE =
+            new RpcMethod<>(23, Lane.DATAGRAM, ReservationRequest::decode, Reservation::decode);
+
+    /** Like {@link #RESERVE}, which release 0.7.0 drops. That release sends and answers this one. */
+    public static final RpcMethod<ReservationRequest, Reservation> RESERVE_FOR_LEVEL_5 =
             new RpcMethod<>(14, Lane.DATAGRAM, ReservationRequest::decode, Reservation::decode);
 
     /** Like {@link #RESERVE}, which release 0.6.0 drops. That release sends and answers this one. */

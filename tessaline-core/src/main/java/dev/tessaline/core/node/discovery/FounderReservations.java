@@ -13,12 +13,17 @@ import dev.tessaline.core.node.identity.Candidate;
 import dev.tessaline.core.node.identity.CreationAttempt;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +40,15 @@ final class FounderReservations {
     private static final int MAX_REQUESTS_PER_ROUND = 100;
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
 
-    /** A founder that is silent for this long may run an earlier release, and also gets the request of that release. */
+    /** A founder that is silent for this long may run an earlier release, and also gets the requests of those. */
     private static final Duration OLD_RELEASE_DELAY = Duration.ofSeconds(3);
+
+    /** A founder that answers a method supports its level. */
+    private static final NavigableMap<FeatureLevel, RpcMethod<ReservationRequest, Reservation>> METHODS =
+            new TreeMap<>(Map.of(
+                    FeatureLevel.LEVEL_4, NodeMessages.RESERVE_FOR_LEVEL_4,
+                    FeatureLevel.LEVEL_5, NodeMessages.RESERVE_FOR_LEVEL_5,
+                    FeatureLevel.LEVEL_6, NodeMessages.RESERVE));
 
     /** After a sign of another attempt, a process starts none for one to two times this long. */
     private static final Duration BACKOFF = Duration.ofSeconds(2);
@@ -56,10 +68,7 @@ final class FounderReservations {
         this.backoffDeadlineNanos = context.getTimeNanos();
         Rpc.Server<ReservationRequest, Reservation> server =
                 (_, request, reply) -> reply.accept(reserveProcess(request));
-        context.rpc().register(NodeMessages.RESERVE_FOR_LEVEL_4, server);
-        if (supportsLevel5()) {
-            context.rpc().register(NodeMessages.RESERVE, server);
-        }
+        getSupportedMethods().values().forEach(method -> context.rpc().register(method, server));
     }
 
     /**
@@ -113,8 +122,9 @@ final class FounderReservations {
         }
     }
 
-    private boolean supportsLevel5() {
-        return context.localProcess().getSupportedLevel().isAtLeast(FeatureLevel.LEVEL_5);
+    /** Returns the methods of this process, the latest first. */
+    private NavigableMap<FeatureLevel, RpcMethod<ReservationRequest, Reservation>> getSupportedMethods() {
+        return METHODS.headMap(context.localProcess().getSupportedLevel(), true).descendingMap();
     }
 
     private boolean isLocal(CreationAttempt attempt) {
@@ -132,7 +142,7 @@ final class FounderReservations {
         private final Consumer<FeatureLevel> onReserved;
         private final Queue<Candidate> awaitedFounders;
         private final Set<String> answeredNames = new HashSet<>();
-        private final Set<Candidate> level5Founders = new HashSet<>();
+        private final Map<Candidate, FeatureLevel> founderLevels = new HashMap<>();
         private final Map<Candidate, CreationAttempt> earlierHolders = new HashMap<>();
 
         LocalAttempt(List<Candidate> founders, Consumer<FeatureLevel> onReserved) {
@@ -152,17 +162,18 @@ final class FounderReservations {
             for (int count = Math.min(awaitedFounders.size(), MAX_REQUESTS_PER_ROUND); count > 0; count--) {
                 Candidate founder = awaitedFounders.remove();
                 awaitedFounders.add(founder);
-                if (supportsLevel5()) {
-                    sendRequest(founder, NodeMessages.RESERVE);
-                }
-                if (!supportsLevel5() || context.getTimeNanos() - oldReleaseDeadlineNanos > 0) {
-                    sendRequest(founder, NodeMessages.RESERVE_FOR_LEVEL_4);
-                }
+                getSupportedMethods().forEach((level, method) -> {
+                    if (level == context.localProcess().getSupportedLevel()
+                            || context.getTimeNanos() - oldReleaseDeadlineNanos > 0) {
+                        sendRequest(founder, level, method);
+                    }
+                });
             }
             context.getLoop().schedule(REQUEST_INTERVAL, this::sendRequests);
         }
 
-        private void sendRequest(Candidate founder, RpcMethod<ReservationRequest, Reservation> method) {
+        private void sendRequest(
+                Candidate founder, FeatureLevel level, RpcMethod<ReservationRequest, Reservation> method) {
             CreationAttempt earlier = earlierHolders.get(founder);
             boolean ended = earlier != null && answeredNames.contains(earlier.initiatorName());
             context.rpc()
@@ -172,16 +183,14 @@ final class FounderReservations {
                             new ReservationRequest(attempt, ended ? earlier : null),
                             Discovery.CALL_TIMEOUT,
                             (stamp, reservation) -> {
-                                if (method.equals(NodeMessages.RESERVE)) {
-                                    level5Founders.add(founder);
-                                }
+                                founderLevels.merge(founder, level, BinaryOperator.maxBy(Comparator.naturalOrder()));
                                 handleReply(founder, stamp, reservation.holder());
                             });
         }
 
         /** The members raise a level that is too low as soon as all of them run. */
         private FeatureLevel selectFirstLevel() {
-            return level5Founders.containsAll(founders) ? FeatureLevel.LEVEL_5 : FeatureLevel.LEVEL_4;
+            return Collections.min(founderLevels.values());
         }
 
         private void handleReply(Candidate founder, ProcessStamp stamp, @Nullable CreationAttempt founderHolder) {

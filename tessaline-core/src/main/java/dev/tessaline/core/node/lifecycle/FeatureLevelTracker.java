@@ -55,6 +55,7 @@ public final class FeatureLevelTracker {
     private int requiredNumber;
 
     private boolean started;
+    private boolean level5Started;
     private boolean persisting;
 
     /** The fields are numbers, because a later release names levels that this one does not know. */
@@ -127,7 +128,8 @@ public final class FeatureLevelTracker {
     }
 
     private void applyActiveLevel() {
-        if (localProcess.isActive(FeatureLevel.LEVEL_5)) {
+        if (localProcess.isActive(FeatureLevel.LEVEL_5) && !level5Started) {
+            level5Started = true;
             level5Start.start();
         }
         controlLoop.dispatcher().dispatchDeferredMessages();
@@ -144,8 +146,13 @@ public final class FeatureLevelTracker {
             if (proxies.getSupportedLevelNumber() <= getActiveNumber()) {
                 scheduleBlockerPoll(localProcess.getNodeId());
             } else if (blockers.isEmpty()) {
-                // Only one served level is below the supported one, so no member supports one in between.
-                raiseLevel(getSupportedNumber());
+                int commonNumber = replies.values().stream()
+                        .mapToInt(Levels::supportedNumber)
+                        .reduce(proxies.getSupportedLevelNumber(), Math::min);
+                raiseLevel(commonNumber);
+                if (commonNumber < getSupportedNumber()) {
+                    scheduleBlockerPoll(localProcess.getNodeId());
+                }
             } else {
                 scheduleBlockerPoll(drawMember(blockers).id());
             }

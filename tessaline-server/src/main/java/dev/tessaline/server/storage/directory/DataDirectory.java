@@ -31,7 +31,8 @@ public final class DataDirectory implements Closeable {
             "tessaline-data 3",
             "tessaline-data 4",
             "tessaline-data 5",
-            "tessaline-data 6");
+            "tessaline-data 6",
+            "tessaline-data 7");
 
     private static final String LOCK_NAME = "LOCK";
     private static final String DAMAGED_NAME = "damaged";
