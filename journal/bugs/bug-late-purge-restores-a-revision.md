@@ -12,3 +12,5 @@ pending form on all replicas, where the key was absent by then. The delayed writ
 **Rejected.** Giving it the revision of an absent key would match a ticket from before the key's whole life, until the purged round rises. Matching no revision at all would make a job retry for as long as the erasure waits.
 
 **Tests.** `KeyRevisionTest`, with two mutations. The seed passes.
+
+**This fix was incomplete,** and [a later one](bug-read-restores-the-revision-of-a-late-purge.md) has replaced it with the first rejected option.

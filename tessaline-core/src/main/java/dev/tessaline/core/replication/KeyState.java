@@ -24,16 +24,9 @@ public final class KeyState {
     /**
      * The read from which a state descends.
      *
-     * @param revision of a tombstone pending erasure, its flagged version. A late purge can store that form after later writes
-     *     were erased, so it must not pass for the ordinary form.
      * @param highestTimestampMicros of the record and the replicated rounds
      */
-    record Source(
-            ChangeHistory history,
-            Version revision,
-            long replicatedRound,
-            long purgedRound,
-            long highestTimestampMicros) {}
+    record Source(ChangeHistory history, long replicatedRound, long purgedRound, long highestTimestampMicros) {}
 
     private KeyState(
             byte @Nullable [] value,
@@ -59,10 +52,12 @@ public final class KeyState {
             @Nullable VersionedValue record, long replicatedRound, long purgedRound, long highestReplicatedRound) {
         VersionedValue base = record != null ? record : VersionedValue.createTombstone(Version.NONE);
         Version version = base.version();
-        ChangeHistory history = base.extension().getHistory(version);
+        // Later writes may have been erased before a late purge stored this tombstone, so its history proves nothing.
+        ChangeHistory history = version.isPendingErasure()
+                ? RecordExtension.NONE.getHistory(Version.NONE)
+                : base.extension().getHistory(version);
         var source = new Source(
                 history,
-                version.isPendingErasure() ? version : history.getRevision(),
                 replicatedRound,
                 purgedRound,
                 Math.max(highestReplicatedRound, version.withoutFlags().timestampMicros()));
@@ -124,7 +119,7 @@ public final class KeyState {
 
     /** For an {@linkplain KeyUpdate#isExclusive exclusive} update. */
     public Revision getRevision() {
-        return new Revision(source.revision, source.replicatedRound, hasValue());
+        return new Revision(source.history.getRevision(), source.replicatedRound, hasValue());
     }
 
     /**
@@ -133,10 +128,9 @@ public final class KeyState {
      * {@linkplain KeyUpdate#isExclusive exclusive} update.
      */
     public boolean hasRevision(Revision revision) {
-        boolean absent = revision.version().isNone() || revision.version().isPendingErasure();
-        return revision.version().equals(source.revision)
+        return revision.version().equals(source.history.getRevision())
                 && revision.hasValue() == hasValue()
-                && !(absent && source.purgedRound > revision.replicatedRound());
+                && !(revision.version().isNone() && source.purgedRound > revision.replicatedRound());
     }
 
     /** Returns an id for a later write, whose first attempt is not refused unless the key changes before it. */

@@ -2,6 +2,7 @@ package dev.tessaline.core.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.replication.command.Increment;
 import dev.tessaline.core.store.ChangeHistory;
 import dev.tessaline.core.store.RecordExtension;
 import dev.tessaline.core.store.ValueType;
@@ -36,6 +37,20 @@ class KeyRevisionTest {
 
         assertThat(createState(version, 2000).hasRevision(revision)).isTrue();
         assertThat(createState(version, 3000).hasRevision(revision)).isFalse();
+    }
+
+    @Test
+    void tombstonePendingErasureDoesNotProveThatAnAttemptWasNotApplied() {
+        var request = new UnsentRequest();
+        request.prepareUpdate(new Increment(1));
+        var attempts = new StoredAttempts();
+        attempts.addAccept(new Version(2000, BALLOT.writeId()), Evaluation.ofBlindStore());
+        assertThat(attempts.judgeRequests(request, createState(BALLOT, 0)))
+                .isInstanceOf(StoredAttempts.NotApplied.class);
+
+        // The attempt may since have been adopted, deleted and erased.
+        assertThat(attempts.judgeRequests(request, createState(BALLOT.withPendingErasure(), 3000)))
+                .isInstanceOf(StoredAttempts.Unknown.class);
     }
 
     private static KeyState createState(Version version, long round) {

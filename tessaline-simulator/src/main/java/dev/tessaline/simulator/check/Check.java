@@ -24,6 +24,8 @@ public enum Check {
     LOST_PROMISE,
     /** A write under a revision condition fails if the key has changed since that revision was read. */
     REVISION_CONDITION,
+    /** No proposal stores a revision from before an acknowledged write. */
+    RESTORED_REVISION,
     /** Every attempt of a write with a request id that succeeds gets the same reply. */
     REPEATED_REQUEST,
     /** A scan lists every key that has a value throughout it, and no key that has none. */

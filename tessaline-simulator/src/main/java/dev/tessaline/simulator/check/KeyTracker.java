@@ -18,6 +18,7 @@ final class KeyTracker {
     private final Key key;
     private final Map<SimulatedNode, Version> highestStoredVersions = new HashMap<>();
     private final Map<SimulatedNode, Version> versionsAtVoteChange = new HashMap<>();
+    private final RevisionChecker revisions = new RevisionChecker();
     private Version completedVersion = NO_VERSION;
     private Version highestPurgeableVersion = NO_VERSION;
     private Version highestTombstoneVersion = NO_VERSION;
@@ -100,6 +101,10 @@ final class KeyTracker {
     /** Returns whether the latest completed operation is a delete. */
     boolean isDeleted() {
         return highestTombstoneVersion.equals(completedVersion);
+    }
+
+    RevisionChecker getRevisions() {
+        return revisions;
     }
 
     Key getKey() {

@@ -44,6 +44,7 @@ public final class ReplicaMonitor implements NodeObserver {
         KeyTracker tracker = trackers.get(record.key());
         if (tracker != null) {
             tracker.recordStore(node, record.value());
+            tracker.getRevisions().checkStore(record);
             if (record.value().extension().history() != null) {
                 tracker.recordProposal(record.value().version().withoutFlags());
             }
@@ -82,6 +83,7 @@ public final class ReplicaMonitor implements NodeObserver {
         /** Checks a change that the coordinator acknowledged under {@code version}. */
         public void completeWrite(Version version) {
             DurableWriteChecker.checkWrite(nodes, tracker, version.withoutFlags(), areVotesUnchanged());
+            tracker.getRevisions().recordAcknowledgedWrite(version.withoutFlags());
             completeRequest(version.withoutFlags());
         }
 

@@ -49,6 +49,8 @@ final class MixedWorkload {
     private static final int MAX_REQUEST_ID_LEAD_MILLIS = 900;
     private static final List<Long> INCREMENTS = List.of(1L, 1000L, 1_000_000L);
     private static final Set<Command> UNCONDITIONAL_COMMANDS = Set.of(Command.SET, Command.SETNEWER);
+    private static final List<Command> DELETE_CYCLE_COMMANDS =
+            List.of(Command.GET, Command.SET_NX, Command.DEL, Command.DEL, Command.WATCH);
     private static final Set<String> COMMANDS_OF_LEVEL_4 = Set.of("GET", "SCAN", "SET", "DEL", "SETNEWER");
     private static final Set<String> READS = Set.of("GET", "HGETALL", "PEXPIRETIME");
     private static final Set<String> BLIND_WRITES = Set.of("SET", "SETNEWER");
@@ -61,6 +63,7 @@ final class MixedWorkload {
     private final CheckedClient client;
     private final Workload workload;
     private final boolean correctClusterTime;
+    private final boolean deleteCycles;
     private final RandomGenerator random;
     private final List<MixedKey> activeKeys = new ArrayList<>();
     private final List<MixedKeyClient> allClients = new ArrayList<>();
@@ -86,12 +89,18 @@ final class MixedWorkload {
         RESETEVENTTIME
     }
 
-    MixedWorkload(NodeRegistry nodes, CheckedClient client, Workload workload, boolean correctClusterTime) {
+    MixedWorkload(
+            NodeRegistry nodes,
+            CheckedClient client,
+            Workload workload,
+            boolean correctClusterTime,
+            boolean deleteCycles) {
         this.nodes = nodes;
         this.simulation = nodes.getSimulation();
         this.client = client;
         this.workload = workload;
         this.correctClusterTime = correctClusterTime;
+        this.deleteCycles = deleteCycles;
         this.random = simulation.createRandom();
         while (activeKeys.size() < KEY_COUNT) {
             activeKeys.add(new MixedKey());
@@ -121,7 +130,7 @@ final class MixedWorkload {
     void sendPeriodicBurst(Duration meanInterval) {
         if (!workload.isStopped()) {
             sendBurst(random.nextInt(1 + random.nextInt(KEY_COUNT)));
-            if (random.nextBoolean()) {
+            if (!deleteCycles && random.nextBoolean()) {
                 sendHashBurst(random.nextInt(HASH_KEY_COUNT));
             }
             simulation
@@ -191,7 +200,7 @@ final class MixedWorkload {
     private final class MixedKey extends TrackedKey {
         private final List<Command> commands = new ArrayList<>(List.of(Command.GET));
         private final boolean hasExpiries = random.nextInt(4) == 0;
-        private final boolean hasReports = random.nextInt(3) == 0;
+        private final boolean hasReports = !deleteCycles && random.nextInt(3) == 0;
         private final boolean hasEarlyReports = random.nextBoolean();
         private final MixedKeyClient keyClient;
 
@@ -221,7 +230,7 @@ final class MixedWorkload {
             }
             MixedKeyClient.Pipeline pipeline = keyClient.openPipeline(coordinator);
             for (int count = random.nextInt(3) == 0 ? 1 + random.nextInt(MAX_PIPELINE_LENGTH) : 1; count > 0; count--) {
-                Command command = drawElement(commands);
+                Command command = drawElement(deleteCycles ? DELETE_CYCLE_COMMANDS : commands);
                 if (command == Command.IDENTIFIED_WRITE) {
                     sendIdentifiedWrite(coordinator);
                 } else {

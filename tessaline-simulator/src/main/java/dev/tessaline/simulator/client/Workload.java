@@ -82,7 +82,13 @@ public final class Workload {
      * @param correctClusterTime whether the clocks of at most one rack are wrong
      */
     public void startMixedRequests(Duration meanInterval, boolean correctClusterTime) {
-        mixedWorkload = new MixedWorkload(nodes, client, this, correctClusterTime);
+        mixedWorkload = new MixedWorkload(nodes, client, this, correctClusterTime, false);
+        mixedWorkload.sendPeriodicBurst(meanInterval);
+    }
+
+    /** Like {@link #startMixedRequests}, with string keys that are only created, deleted, read and watched. */
+    public void startDeleteCycles(Duration meanInterval, boolean correctClusterTime) {
+        mixedWorkload = new MixedWorkload(nodes, client, this, correctClusterTime, true);
         mixedWorkload.sendPeriodicBurst(meanInterval);
     }
 

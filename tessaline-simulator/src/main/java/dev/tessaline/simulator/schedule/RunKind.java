@@ -19,7 +19,10 @@ public enum RunKind {
     HEALING_POLICY(13),
 
     /** One of the other runs of the seed, with proxies that have faults too; see {@link ProxyFaults}. */
-    PROXIES(9);
+    PROXIES(9),
+
+    /** A short run in which keys are deleted and purged every second; see {@link PurgeFaults}. */
+    LATE_PURGES(17);
 
     private final int seedsPerRun;
 
@@ -31,7 +34,7 @@ public enum RunKind {
     RunKind getBaseKind(long seed) {
         return this == PROXIES
                 ? selectKinds(seed).stream()
-                        .filter(kind -> kind != PROXIES && kind != HEALING_POLICY)
+                        .filter(kind -> kind != PROXIES && kind != HEALING_POLICY && kind != LATE_PURGES)
                         .toList()
                         .getLast()
                 : this;

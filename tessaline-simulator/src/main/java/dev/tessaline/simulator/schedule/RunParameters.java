@@ -43,7 +43,7 @@ record RunParameters(
         return switch (kind) {
             case PROXIES -> throw new IllegalArgumentException("kind must be a base kind, got " + kind);
             case GENERAL, FUTURE_TIMESTAMPS -> draw(random, RunProfile.draw(random), HealingSettings.DEFAULT);
-            case CONTENTION -> drawContention(random);
+            case CONTENTION, LATE_PURGES -> drawContention(random);
             case HEALING ->
                 draw(
                         random,

@@ -151,6 +151,9 @@ public final class SeedRun {
         if (baseKind == RunKind.CONTENTION) {
             workload.startMixedRequests(context.random.drawMillis(15, 80), clocks.isConfinedToOneRack());
             counts.put("runs with contention", 1L);
+        } else if (baseKind == RunKind.LATE_PURGES) {
+            workload.startDeleteCycles(context.random.drawMillis(30, 150), clocks.isConfinedToOneRack());
+            counts.put("runs with late purges", 1L);
         } else if (seed % SEEDS_PER_RUN_WITHOUT_MIXED_KEYS != 0) {
             workload.startMixedRequests(context.parameters.getMixedBurstInterval(), clocks.isConfinedToOneRack());
         }
@@ -177,6 +180,7 @@ public final class SeedRun {
                 schedule.injectFaultsWithHealing(
                         onInjected, fault -> counts.merge("healing fault " + fault, 1L, Long::sum));
             case HEALING_POLICY -> new SingleDeath(context).killAndAwaitHealing();
+            case LATE_PURGES -> new PurgeFaults(context).injectFaults();
             default -> schedule.injectFaults(onInjected);
         }
         if (restores != null) {

@@ -125,6 +125,24 @@ class ProposalPurgeTest {
     }
 
     @Test
+    void aRevisionFailsAfterAReadHasClosedAPromiseOnTheTombstoneOfALatePurge() {
+        scenario.deleteKey();
+        Revision revision = readState().getRevision();
+        VersionedValue tombstone = scenario.replicaA.getStoredValue(KEY);
+        scenario.setValue("10");
+        scenario.deleteAndPurgeKey();
+        storePendingErasure(tombstone);
+        var _ = scenario.startHeldIncrement(scenario.holdAccepts());
+        scenario.slowCoordinator.restart();
+        assertThat(scenario.readValue()).isNull();
+        cluster.runFor(Duration.ofMillis(100));
+        assertThat(scenario.replicas).noneMatch(ProposalPurgeTest::hasOpenPromise);
+
+        assertThat(scenario.runUpdate(new ConditionalIncrement(revision, null)).number())
+                .isZero();
+    }
+
+    @Test
     void aRevisionFailsIfTheKeyIsWrittenAndPurgedBetweenTheQueryAndThePrepare() {
         // The id puts the ballot above the other writes, so the purged round does not refuse the prepare.
         var requestId = new RequestId(scenario.coordinator.getHost().getWallTimeMicros() + 900_000, 1);
@@ -255,6 +273,14 @@ class ProposalPurgeTest {
         scenario.sendReport(scenario.coordinator.getHost().getWallTimeMicros() / 1000 + 1, "100");
 
         assertThat(scenario.readValue()).isEqualTo("100");
+    }
+
+    /** Stands for the second pass of a purge round that another round has overtaken. */
+    private void storePendingErasure(VersionedValue tombstone) {
+        VersionedValue pending = VersionedValue.createTombstone(
+                        tombstone.version().withPendingErasure())
+                .withExtension(tombstone.extension());
+        scenario.replicas.forEach(replica -> replica.getDisk().mergeRecord(new KeyedValue(KEY, pending)));
     }
 
     private KeyState readState() {
