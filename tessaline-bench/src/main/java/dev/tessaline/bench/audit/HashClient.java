@@ -121,7 +121,8 @@ final class HashClient implements Closeable {
             }
         }
         Object reply = connection.readReply();
-        return queueError != null && new ErrorReply("EXECABORT").equals(reply) ? queueError : reply;
+        // Without a queue error the WATCH has failed. That counts as nil, which only a block with a watch may return.
+        return new ErrorReply("EXECABORT").equals(reply) ? queueError : reply;
     }
 
     /** Returns whether the command was executed. */

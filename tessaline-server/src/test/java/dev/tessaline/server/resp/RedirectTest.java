@@ -31,6 +31,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** The plain port and the cluster port of one node, through sockets. {@code RedirectorTest} has the rules in detail. */
 @Tag("slow")
 class RedirectTest {
+    private static final String NULL_ARRAY = "*[]";
     private static final int SAMPLE_KEY_COUNT = 600;
     private final TestClusterView cluster = new TestClusterView(3);
     private TestServer node;
@@ -237,7 +238,7 @@ class RedirectTest {
         Thread.sleep(200);
         Client target = node.connect();
         assertThat(target.runInline("SET " + key + " 1")).isEqualTo("+OK");
-        node.advanceClock(Duration.ofMillis(100));
+        node.advanceClock(Duration.ofSeconds(1));
 
         assertThat(client.readReply()).isEqualTo("+OK");
         assertThat(target.runInline("GET " + key)).isEqualTo("2");
@@ -263,13 +264,162 @@ class RedirectTest {
 
     /** The redirected write is still unread, and the client will repeat it at the former target. */
     @Test
-    @ExpectedToFail("a write overtakes a redirected one that its client has not read for over a second")
-    void laterWriteFollowsARedirectThatStaysUnread() throws IOException {
+    void laterWriteFollowsARedirectThatStaysUnread() throws Exception {
+        String key = keys.getFirst();
         setShare(0);
-        client.runInline("SET " + keys.getFirst() + " 1");
+        node.stopClock();
+        assertThat(client.runInline("SET " + key + " 1")).startsWith("-MOVED ");
         setShare(SlotReport.FULL_SHARE);
 
-        assertThat(client.runInline("SET " + keys.getFirst() + " 2")).startsWith("-");
+        client.send("SET " + key + " 2\r\n");
+        Thread.sleep(200);
+        Client target = node.connect();
+        assertThat(target.runInline("SET " + key + " 1")).isEqualTo("+OK");
+        node.advanceClock(Duration.ofSeconds(1));
+
+        assertThat(client.readReply()).isEqualTo("+OK");
+        assertThat(target.runInline("GET " + key)).isEqualTo("2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void redirectsNoCommandBetweenWatchAndExec(boolean stops) throws Exception {
+        String key = keys.getFirst();
+        assertThat(client.runInline("WATCH " + key)).isEqualTo("+OK");
+        Future<?> drain = stops ? startDrain(node, false) : null;
+        if (stops) {
+            awaitRedirectOf(key);
+        } else {
+            setShare(0);
+        }
+
+        assertThat(client.runInline("GET " + key)).isEqualTo("$-1");
+        assertThat(client.runInline("GET " + keys.get(1))).isEqualTo("$-1");
+        assertThat(node.connect().runInline("SET " + key + " concurrent")).isEqualTo("+OK");
+        assertThat(runBlock(key)).containsExactly("+OK", "+QUEUED", NULL_ARRAY);
+        assertThat(client.runInline("WATCH " + key)).startsWith("-MOVED ");
+        if (stops) {
+            assertThat(drain).succeedsWithin(Duration.ofSeconds(10));
+        }
+    }
+
+    /** A periodic reload would otherwise move the slot during one of the next transactions. */
+    @Test
+    void redirectsAWatchSoonAfterAJoinAndAbortsTheBlockBehindIt() throws IOException {
+        for (String key : keys) {
+            assertThat(client.runInline("WATCH " + key)).isEqualTo("+OK");
+            assertThat(runBlock(key)).containsExactly("+OK", "+QUEUED", "*[+OK]");
+        }
+        node.runOnControlLoop(() -> cluster.addMember(NodeState.NORMAL));
+        List<String> keptKeys = findLocalKeys(node);
+        String key = keys.stream()
+                .filter(candidate -> !keptKeys.contains(candidate))
+                .findFirst()
+                .orElseThrow();
+
+        assertThat(client.runInline("WATCH " + key)).startsWith("-MOVED ");
+
+        assertThat(runBlock(key).getLast()).startsWith("-EXECABORT ");
+        assertThat(client.runInline("WATCH " + keptKeys.getFirst())).isEqualTo("+OK");
+        assertThat(runBlock(keptKeys.getFirst())).containsExactly("+OK", "+QUEUED", "*[+OK]");
+    }
+
+    /** ioredis would repeat the whole pipeline, with the block that has run. */
+    @Test
+    void redirectsNoCommandBehindABlockThatRuns() throws Exception {
+        node.server.redirectClusterClients(false);
+
+        client.send("MULTI\r\nSET %s 1\r\nEXEC\r\nGET %s\r\n".formatted(keys.get(0), keys.get(1)));
+
+        assertThat(List.of(client.readReply(), client.readReply(), client.readReply(), client.readReply()))
+                .containsExactly("+OK", "+QUEUED", "*[+OK]", "$-1");
+    }
+
+    @Test
+    void runsNoBlockBehindARedirectedCommand() throws IOException {
+        String movedKey = shedLoad();
+        String keptKey = findLocalKeys(node).getFirst();
+        assertThat(client.runInline("GET " + movedKey)).startsWith("-MOVED ");
+
+        client.send("GET %s\r\nMULTI\r\nSET %s 1\r\nEXEC\r\n".formatted(movedKey, keptKey));
+
+        assertThat(List.of(client.readReply(), client.readReply(), client.readReply(), client.readReply()))
+                .map(reply -> reply.split(" ", -1)[0])
+                .containsExactly("-MOVED", "+OK", "-NOTREADY", "-EXECABORT");
+    }
+
+    /** Lettuce runs a transaction on the connection of one node, where a redirect is an error. */
+    @Test
+    void servesTheWatchOfALibraryThatKeepsItsConnection() throws IOException {
+        client.runInline("CLIENT SETINFO LIB-NAME Lettuce");
+        node.runOnControlLoop(() -> cluster.addMember(NodeState.NORMAL));
+        fetchSlotsByEndpoint(node);
+        node.stopClock();
+
+        for (String key : keys) {
+            assertThat(client.runInline("WATCH " + key)).isEqualTo("+OK");
+            assertThat(runBlock(key)).containsExactly("+OK", "+QUEUED", "*[+OK]");
+        }
+    }
+
+    @Test
+    void repeatedWatchFailsInsteadOfMovingToANodeWithoutTheFirst() throws IOException {
+        String key = keys.getFirst();
+        assertThat(client.runInline("WATCH " + key)).isEqualTo("+OK");
+        setShare(0);
+
+        assertThat(client.runInline("WATCH " + key)).startsWith("-NOTREADY ");
+
+        assertThat(runBlock(key).getLast()).startsWith("-EXECABORT ");
+        assertThat(client.runInline("WATCH " + key)).startsWith("-MOVED ");
+    }
+
+    /** The peers already send its slots elsewhere, while the node has not begun to redirect. */
+    @Test
+    void redirectsAWatchThatFollowsTheAnnouncementOfAStop() throws Exception {
+        Future<?> drain = startDrain(node, false);
+        Thread.sleep(200);
+
+        assertThat(client.runInline("WATCH " + keys.getFirst())).startsWith("-MOVED ");
+        assertThat(drain).succeedsWithin(Duration.ofSeconds(10));
+    }
+
+    @Test
+    void stoppingNodeWaitsForAnIdleWatch() throws Exception {
+        assertThat(client.runInline("WATCH " + keys.getFirst())).isEqualTo("+OK");
+
+        Future<?> drain = startDrain(node, false);
+        Thread.sleep(Duration.ofMillis(2500));
+
+        assertThat(drain).isNotDone();
+        assertThat(runBlock(keys.getFirst())).containsExactly("+OK", "+QUEUED", "*[+OK]");
+        assertThat(drain).succeedsWithin(Duration.ofSeconds(5));
+    }
+
+    @Test
+    void pushesTheMapOnlyAfterAWatchHasEnded() throws IOException {
+        client.runInline("HELLO 3");
+        assertThat(client.runInline("CLIENT MAINT_NOTIFICATIONS ON")).isEqualTo("+OK");
+        assertThat(client.runInline("WATCH " + keys.getFirst())).isEqualTo("+OK");
+
+        setShare(0);
+        fetchSlotsByEndpoint(node);
+
+        assertThat(runBlock(keys.getFirst())).containsExactly("+OK", "+QUEUED", "*[+OK]");
+        assertThat(client.readReply()).startsWith(">[SMIGRATED, ");
+    }
+
+    /** Acts as ioredis does after a periodic reload. A second connection stands for the new node of the slot. */
+    @Test
+    @ExpectedToFail("a library that reloads its map between WATCH and EXEC runs the block without the watch")
+    void blockFailsAfterItsLibraryHasMovedItToAnotherConnection() throws IOException {
+        String key = keys.getFirst();
+        client.runInline("WATCH " + key);
+        node.connect().runInline("SET " + key + " concurrent");
+
+        client = node.connectToClusterPort();
+
+        assertThat(runBlock(key).getLast()).isEqualTo(NULL_ARRAY);
     }
 
     /** node-redis sends nothing after a command of 16 KiB until its socket has drained. It usually subscribes instead. */
@@ -296,7 +446,10 @@ class RedirectTest {
         }
         assertThat(sequential.runInline(write + "\r\n" + write)).startsWith("-MOVED ");
         assertThat(sequential.readReply()).startsWith("-MOVED ");
-        assertThat(client.runInline(write + "\r\n" + write)).isEqualTo("+OK");
+        assertThat(client.runInline(write + "\r\n" + write) + client.readReply())
+                .isEqualTo("+OK+OK");
+        node.advanceClock(Duration.ofSeconds(1));
+        assertThat(client.runInline(write + "\r\n" + write)).startsWith("-MOVED ");
         assertThat(client.readReply()).startsWith("-MOVED ");
         assertThat(node.connect().runInline(write)).isEqualTo("+OK");
     }
@@ -348,6 +501,21 @@ class RedirectTest {
         node.server.drain(Duration.ofSeconds(1));
 
         assertThat(client.runInline("GET " + keys.getFirst())).startsWith("-MOVED ");
+    }
+
+    /** Pipelines a block that sets {@code key}, and returns its three replies. */
+    private List<String> runBlock(String key) throws IOException {
+        return List.of(
+                client.runInline("MULTI\r\nSET %s derived\r\nEXEC".formatted(key)),
+                client.readReply(),
+                client.readReply());
+    }
+
+    private void awaitRedirectOf(String key) throws Exception {
+        Client observer = node.connectToClusterPort();
+        while (!observer.runInline("GET " + key).startsWith("-MOVED ")) {
+            Thread.sleep(20);
+        }
     }
 
     /** Changes the share of the node, and lets its map settle. */

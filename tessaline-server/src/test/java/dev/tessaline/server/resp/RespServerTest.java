@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RespServerTest {
     private TestServer server;
@@ -173,7 +174,40 @@ class RespServerTest {
         assertThat(client.runInline("WATCH NOQUORUM")).startsWith("-NOQUORUM ");
         assertThat(client.runInline("MULTI")).isEqualTo("+OK");
         assertThat(client.runInline("SET NOQUORUM 1")).isEqualTo("+QUEUED");
-        assertThat(client.runInline("EXEC")).isEqualTo("*[]");
+        assertThat(client.runInline("EXEC"))
+                .isEqualTo("-EXECABORT Transaction discarded because its WATCH has failed.");
+    }
+
+    /** A pool hands the connection to its next user without UNWATCH. */
+    @ParameterizedTest
+    @ValueSource(strings = {"WATCH NOQUORUM", "WATCH b c"})
+    void failedWatchAffectsNoLaterTransaction(String failingWatch) throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        assertThat(client.runInline(failingWatch)).startsWith("-");
+        assertThat(client.runInline("WATCH a a")).isEqualTo("+OK");
+        assertThat(runBlock(client, "a")).isEqualTo("*[+OK]");
+
+        assertThat(client.runInline(failingWatch)).startsWith("-");
+        server.advanceClock(Duration.ofSeconds(6));
+        assertThat(runBlock(client, "a")).isEqualTo("*[+OK]");
+    }
+
+    @Test
+    void failedWatchLastsForACallerThatReadsItsKey() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        assertThat(client.runInline("WATCH NOQUORUM")).startsWith("-NOQUORUM ");
+        assertThat(runBlock(client, "a")).isEqualTo("*[+OK]");
+
+        assertThat(client.runInline("WATCH NOQUORUM")).startsWith("-NOQUORUM ");
+        assertThat(client.runInline("GET NOQUORUM")).startsWith("-NOQUORUM ");
+        server.advanceClock(Duration.ofSeconds(6));
+        assertThat(runBlock(client, "NOQUORUM")).startsWith("-EXECABORT ");
+    }
+
+    private static String runBlock(Client client, String key) throws IOException {
+        assertThat(client.runInline("MULTI")).isEqualTo("+OK");
+        assertThat(client.runInline("SET " + key + " 1")).isEqualTo("+QUEUED");
+        return client.runInline("EXEC");
     }
 
     @Test

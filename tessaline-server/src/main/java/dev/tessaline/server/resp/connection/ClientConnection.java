@@ -9,6 +9,7 @@ import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.protocol.ReplyWriter;
 import dev.tessaline.server.resp.protocol.Spiller;
 import dev.tessaline.server.resp.session.ClientSession;
+import dev.tessaline.server.resp.session.TransactionState.Watch;
 import dev.tessaline.server.resp.slots.MapSubscription;
 import dev.tessaline.server.resp.slots.Redirector;
 import dev.tessaline.server.transport.DirectSocketChannel;
@@ -62,6 +63,7 @@ public final class ClientConnection {
     private final SlowClientMonitor monitor;
     private @Nullable Redirector redirector;
     private @Nullable MapSubscription subscription;
+    private boolean mapPushAwaitsWatch;
     private ArrayDeque<UnansweredCommand> requests = new ArrayDeque<>();
     private @Nullable UnansweredCommand blockingRequest;
     private long requestCount;
@@ -134,6 +136,11 @@ public final class ClientConnection {
         return unwrittenRefusalCount == 0 && requests.isEmpty() && !writer.hasBacklog();
     }
 
+    /** Returns the time of the last clock reading in the running slice. */
+    long getSliceNanos() {
+        return nowNanos;
+    }
+
     /** Returns how many requests have been parsed or refused. */
     long getRequestCount() {
         return requestCount;
@@ -174,19 +181,31 @@ public final class ClientConnection {
 
     /** Refuses the command that is being dispatched if the client should send it to another node. */
     void checkRedirect(Request request, long firstKeyToken, Redirector.Effect effect) {
-        Redirector current = findRedirector();
-        if (current == null) {
-            return;
-        }
-        if (admission.hadFailure()) {
-            current.recordFailure(admission.getLastFailureNanos());
-        }
-        switch (current.checkCommand(
-                request, firstKeyToken, effect, requests.size() - 1, reader.hasInput(), nowNanos)) {
+        switch (decideRedirect(request, firstKeyToken, effect)) {
             case Redirector.Decision.Reject(String error) -> throw new CommandException(error);
             case Redirector.Decision.Delay(long endNanos) -> admission.delayCommands(endNanos);
             case null -> {}
         }
+    }
+
+    /** Returns null if the command that is being dispatched runs at once. */
+    Redirector.@Nullable Decision decideRedirect(Request request, long firstKeyToken, Redirector.Effect effect) {
+        session.transaction.recordKeyUse(firstKeyToken);
+        Redirector current = findRedirector();
+        if (current == null) {
+            return null;
+        }
+        if (admission.hadFailure()) {
+            current.recordFailure(admission.getLastFailureNanos());
+        }
+        return current.checkCommand(request, firstKeyToken, effect, requests.size() - 1, reader.hasInput(), nowNanos);
+    }
+
+    /** See {@link Redirector#registerWatch}. Returns null for a connection that gets no redirects. */
+    @Nullable
+    Runnable registerWatch() {
+        Redirector current = findRedirector();
+        return current == null ? null : current.registerWatch();
     }
 
     void recordWrittenReply(Request request) {
@@ -198,6 +217,7 @@ public final class ClientConnection {
     /** Queues the {@link MapSubscription}'s message if one is due. It waits for a later call while a command has not started. */
     public void pushMapChanges() {
         Redirector current = session.subscribesToMap && session.resp3 ? findRedirector() : null;
+        mapPushAwaitsWatch = current != null && session.transaction.findWatch() != null;
         if (current == null || socket.isClosing() || refusingInput || admission.hasPendingCommand()) {
             return;
         }
@@ -208,6 +228,15 @@ public final class ClientConnection {
         if (message != null) {
             addEmptyRequest().complete(message);
         }
+    }
+
+    /** A client that runs one transaction after another would otherwise have a watch at almost every periodic call. */
+    private boolean pushMapChangesAfterWatch() {
+        if (!mapPushAwaitsWatch || session.transaction.findWatch() != null || admission.hasPendingCommand()) {
+            return false;
+        }
+        pushMapChanges();
+        return true;
     }
 
     private @Nullable Redirector findRedirector() {
@@ -334,6 +363,9 @@ public final class ClientConnection {
         if (redirector != null) {
             redirector.expireRedirects(server.getClock().getTimeNanos());
         }
+        if (requests.isEmpty() && !reader.hasInput()) {
+            session.transaction.expireFailedWatch(server.getClock().getTimeNanos());
+        }
         account.returnSurplus();
         if (ranSinceTrim) {
             ranSinceTrim = false;
@@ -387,7 +419,10 @@ public final class ClientConnection {
     /** Returns whether the time ended before the work. */
     private boolean runSteps(long endNanos) {
         stepsUntilClockRead = SHORT_STEPS_PER_CLOCK_READ;
-        while (writeNextReply() || admission.startNextPart(nowNanos) || dispatchNextRequest()) {
+        while (writeNextReply()
+                || admission.startNextPart(nowNanos)
+                || pushMapChangesAfterWatch()
+                || dispatchNextRequest()) {
             if (--stepsUntilClockRead <= 0) {
                 stepsUntilClockRead = SHORT_STEPS_PER_CLOCK_READ;
                 nowNanos = server.getClock().getTimeNanos();
@@ -422,6 +457,10 @@ public final class ClientConnection {
         if (!writer.hasPartialReply()) {
             if (request.equals(blockingRequest)) {
                 blockingRequest = null;
+                Watch watch = session.transaction.findWatch();
+                if (watch != null) {
+                    watch.replyNanos = nowNanos;
+                }
             }
             requests.remove().recycle(server.getSlowLog(), nowNanos);
         }
@@ -481,7 +520,11 @@ public final class ClientConnection {
     }
 
     private void executeRequest(Request request) {
+        session.transaction.expireFailedWatch(request.getArrivalNanos());
         dispatcher.execute(request);
+        if (redirector != null && !reader.hasInput()) {
+            redirector.endBatch();
+        }
         if (!request.isDataCommand()) {
             stepsUntilClockRead = 0;
         }

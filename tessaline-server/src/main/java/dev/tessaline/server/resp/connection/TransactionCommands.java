@@ -26,6 +26,7 @@ import dev.tessaline.server.resp.session.TransactionState;
 import dev.tessaline.server.resp.session.TransactionState.Step;
 import dev.tessaline.server.resp.session.TransactionState.Watch;
 import dev.tessaline.server.resp.slots.Redirector;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -42,6 +43,9 @@ public final class TransactionCommands {
 
     /** The open blocks of all connections may hold this part of the size of the client buffers, besides those. */
     private static final int OPEN_BLOCK_DIVISOR = 4;
+
+    /** Bounds the work of comparing the keys of one WATCH. */
+    private static final int MAX_WATCH_ARGUMENTS = 1024;
 
     private static final int STEP_OVERHEAD_BYTES = 128;
     private static final long ARGUMENT_OVERHEAD_BYTES = 32;
@@ -139,11 +143,17 @@ public final class TransactionCommands {
             request.complete(Reply.ofError("ERR WATCH inside MULTI is not allowed"));
             return;
         }
-        Watch watch = block.beginWatch();
+        if (block.hasFailedWatch()) {
+            block.clear();
+        }
+        if (isRedirectableWatch(request) && tryRedirectWatch(request)) {
+            return;
+        }
+        Watch watch = beginWatch(request);
         boolean wasIncomplete = watch.incomplete;
         watch.incomplete = true;
         Key key = parseKey(request);
-        if (request.getArgumentCount() > 2 || !tryBindKey(request, key)) {
+        if (hasSecondKey(request) || !tryBindKey(request, key)) {
             throw createSecondKeyError();
         }
         watch.incomplete = wasIncomplete;
@@ -160,14 +170,70 @@ public final class TransactionCommands {
         }));
     }
 
+    /** Any other WATCH gets an error that aborts the block, which a redirect would avoid. */
+    private static boolean isRedirectableWatch(Request request) {
+        TransactionState block = request.getSession().transaction;
+        return !hasSecondKey(request)
+                && request.getRawArguments().getLength(1) <= Key.MAX_BYTES
+                && (block.findWatch() == null || parseKey(request).equals(block.getKey()));
+    }
+
+    private static boolean hasSecondKey(Request watch) {
+        byte[] firstKey = watch.getBytes(1);
+        return watch.getArgumentCount() > MAX_WATCH_ARGUMENTS
+                || IntStream.range(2, watch.getArgumentCount())
+                        .anyMatch(index -> !Arrays.equals(watch.getBytes(index), firstKey));
+    }
+
+    /** Returns false if the WATCH runs at once, and true if it has been redirected, refused or delayed. */
+    private boolean tryRedirectWatch(Request request) {
+        ClientConnection connection = request.getConnection();
+        switch (connection.decideRedirect(request, parseKey(request).getToken(), Redirector.Effect.WATCH)) {
+            case Redirector.Decision.Reject rejection -> {
+                if (rejection.isRedirect()) {
+                    request.getSession().transaction.clear();
+                } else {
+                    beginWatch(request).revision = null;
+                }
+                request.refuse(new CommandException(rejection.error()));
+            }
+            case Redirector.Decision.Delay(long endNanos) -> {
+                connection.getAdmission().delayCommands(endNanos);
+                request.runWhenAdmitted(() -> true, () -> resumeWatch(request));
+            }
+            case null -> {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void resumeWatch(Request request) {
+        try {
+            watchKey(request);
+        } catch (CommandException refusal) {
+            request.refuse(refusal);
+        }
+    }
+
+    private static Watch beginWatch(Request request) {
+        Watch watch = request.getSession().transaction.beginWatch();
+        watch.replyNanos = request.getConnection().getSliceNanos();
+        if (watch.endListener == null) {
+            watch.endListener = request.getConnection().registerWatch();
+        }
+        return watch;
+    }
+
     private void executeBlock(Request request) {
         TransactionState block = getOpenBlock(request, "EXEC");
         Key key = block.getKey();
         Watch watch = block.findWatch();
         if (block.hasFailed()) {
             request.complete(Reply.ofError("EXECABORT Transaction discarded because of previous errors."));
-        } else if (watch != null && watch.revision == null) {
-            request.complete(Reply.NULL_ARRAY);
+        } else if (block.hasFailedWatch()) {
+            // Not nil, since this may be the next user of a pooled connection, which does not check for that.
+            request.complete(Reply.ofError("EXECABORT Transaction discarded because its WATCH has failed."));
         } else if (key == null) {
             request.complete(Reply.ofArray());
         } else {

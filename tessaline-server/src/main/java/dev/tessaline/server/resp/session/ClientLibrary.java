@@ -8,6 +8,7 @@ public enum ClientLibrary {
     NODE_REDIS("node-redis"),
     REDIS_PY("redis-py"),
     GO_REDIS("go-redis"),
+    LETTUCE("lettuce"),
     OTHER("");
 
     private final String namePrefix;
@@ -22,6 +23,16 @@ public enum ClientLibrary {
                 .filter(library -> name.startsWith(library.namePrefix))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    /** Returns whether it sends a {@code WATCH} and its block on one connection, whatever its slot map says by then. */
+    public boolean pinsTransactions() {
+        return this != OTHER;
+    }
+
+    /** Returns whether it may answer one redirect by repeating or failing a whole pipeline, as ioredis does. */
+    public boolean retriesWholePipelines() {
+        return this == OTHER;
     }
 
     /** Returns whether it reads all replies of a connection before it follows a redirect or sends the next call. */

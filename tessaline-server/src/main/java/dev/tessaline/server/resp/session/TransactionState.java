@@ -5,6 +5,7 @@ import dev.tessaline.core.replication.Revision;
 import dev.tessaline.core.replication.UpdateResult;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.server.resp.protocol.Reply;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -13,6 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The MULTI block and the WATCH of a connection, which share one key. Confined to that connection's loop. */
 public final class TransactionState {
+    /**
+     * Libraries throw for a failed WATCH, and return its connection to their pool without UNWATCH. A caller that ignores the
+     * error uses the key, or opens its block, within this time.
+     */
+    private static final long FAILED_WATCH_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
     private final List<Step> steps = new ArrayList<>(0);
     private boolean open;
     private boolean failed;
@@ -27,11 +34,19 @@ public final class TransactionState {
 
     /** The outcome of a WATCH. */
     public static final class Watch {
-        /** Null if the WATCH has failed, which counts as a change of the key. */
+        /** Null if the WATCH has failed, so that the block must not run. */
         public @Nullable Revision revision;
 
         /** Whether a WATCH of a further key was refused, so that the block must not run. */
         public boolean incomplete;
+
+        /** Runs when the watch ends. */
+        public @Nullable Runnable endListener;
+
+        /** When the last WATCH was answered. */
+        public long replyNanos;
+
+        private boolean keyUsed;
     }
 
     public boolean isOpen() {
@@ -55,8 +70,12 @@ public final class TransactionState {
         return key;
     }
 
-    /** Returns false if the block or the WATCH already has another key. */
+    /** Returns false if the block or the WATCH already has another key. A failed WATCH of another key ends instead. */
     public boolean tryBindKey(Key newKey) {
+        if (hasFailedWatch() && steps.isEmpty() && key != null && !key.equals(newKey)) {
+            endWatch();
+            key = null;
+        }
         if (key == null) {
             key = newKey;
         }
@@ -65,6 +84,29 @@ public final class TransactionState {
 
     public @Nullable Watch findWatch() {
         return watch;
+    }
+
+    /** It also holds while a WATCH is running. */
+    public boolean hasFailedWatch() {
+        return watch != null && watch.revision == null;
+    }
+
+    /** Records a command on {@code token}. A failed watch of that key then lasts until its block. */
+    public void recordKeyUse(long token) {
+        if (watch != null && (key == null || key.getToken() == token)) {
+            watch.keyUsed = true;
+        }
+    }
+
+    /** Ends a failed watch that its caller has abandoned. No WATCH may be running. */
+    public void expireFailedWatch(long nowNanos) {
+        if (watch != null
+                && watch.revision == null
+                && !open
+                && !watch.keyUsed
+                && nowNanos - watch.replyNanos >= FAILED_WATCH_TIMEOUT_NANOS) {
+            clear();
+        }
     }
 
     /** Returns the present watch, or else a new one. */
@@ -103,6 +145,7 @@ public final class TransactionState {
         if (budget != null) {
             budget.release(reservedBytes);
         }
+        endWatch();
         budget = null;
         reservedBytes = 0;
         steps.clear();
@@ -110,6 +153,12 @@ public final class TransactionState {
         failed = false;
         sizeBytes = 0;
         key = null;
+    }
+
+    private void endWatch() {
+        if (watch != null && watch.endListener != null) {
+            watch.endListener.run();
+        }
         watch = null;
     }
 }

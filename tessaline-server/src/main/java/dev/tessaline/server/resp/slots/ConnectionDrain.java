@@ -2,6 +2,7 @@ package dev.tessaline.server.resp.slots;
 
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -20,21 +21,23 @@ public final class ConnectionDrain {
     private static final int MAX_EXTENDED_INTERVAL_COUNT = 7;
 
     private final AtomicBoolean commandReceived = new AtomicBoolean(true);
+    private final AtomicInteger watchCount = new AtomicInteger();
+    private volatile boolean begun;
     private volatile boolean running;
     private volatile boolean extended;
     private volatile boolean reloadOverdue;
 
     /**
-     * Runs {@code startRedirects}, and blocks until cluster clients have sent nothing for an interval, and then while {@code
+     * Runs {@code startRedirects}, and blocks until cluster clients have no watch and have sent nothing for an interval, and then while {@code
      * needsExtension} holds. Each of the two waits has a timeout.
      */
     public void run(Runnable startRedirects, BooleanSupplier needsExtension) throws InterruptedException {
+        begun = true;
         Thread.sleep(GOSSIP_DELAY);
         running = true;
         startRedirects.run();
         int intervalCount = 0;
-        while (intervalCount < (extended ? MAX_EXTENDED_INTERVAL_COUNT : MAX_INTERVAL_COUNT)
-                && commandReceived.getAndSet(false)) {
+        while (isInUse() && intervalCount < (extended ? MAX_EXTENDED_INTERVAL_COUNT : MAX_INTERVAL_COUNT)) {
             awaitInterval(++intervalCount);
         }
         while (intervalCount < MAX_EXTENDED_INTERVAL_COUNT && needsExtension.getAsBoolean()) {
@@ -51,6 +54,25 @@ public final class ConnectionDrain {
             extended = true;
         }
         return !reloadOverdue;
+    }
+
+    /** Returns whether {@link #run} has been called, which follows the announcement of the stop to the peers. */
+    boolean hasBegun() {
+        return begun;
+    }
+
+    /** Counts a watch until the result is run. A library that loses the connection of a watch may run its block without it. */
+    Runnable registerWatch() {
+        watchCount.incrementAndGet();
+        return watchCount::decrementAndGet;
+    }
+
+    private boolean isInUse() {
+        boolean hasWatch = watchCount.get() > 0;
+        if (hasWatch) {
+            extended = true;
+        }
+        return commandReceived.getAndSet(false) || hasWatch;
     }
 
     private void awaitInterval(int intervalNumber) throws InterruptedException {

@@ -35,17 +35,24 @@ public final class MapSubscription {
     public @Nullable Reply pollMessage(long nowNanos) {
         SlotView view = hints.findView();
         BitSet previousSlots = knownSlots;
-        if (view == null
-                || (previousSlots != null && (!view.isSettled(nowNanos) || redirector.mustKeepMap(view, nowNanos)))) {
+        if (view == null) {
+            return null;
+        }
+        if (previousSlots != null
+                && (!view.isSettled(nowNanos) || redirector.mustKeepMap(view, nowNanos) || redirector.hasWatch())) {
+            // The client learns of gained slots from the nodes that have lost them.
+            knownSlots = unite(previousSlots, view.localSlots());
             return null;
         }
         knownSlots = view.localSlots();
         if (previousSlots == null || previousSlots.equals(knownSlots)) {
             return null;
         }
+        // The client must keep none at a node without slots, including those that the node had between two calls.
+        BitSet formerSlots = view.localSlots().isEmpty() ? unite(previousSlots, view.recentSlots()) : previousSlots;
         Map<NodeAddress, StringJoiner> rangesByTarget = new LinkedHashMap<>();
         for (SlotMap.Run run : view.map().getRuns()) {
-            BitSet slots = previousSlots.get(run.firstSlot(), run.lastSlot() + 1);
+            BitSet slots = formerSlots.get(run.firstSlot(), run.lastSlot() + 1);
             if (view.hasTarget(run.firstSlot()) && !slots.isEmpty()) {
                 addRanges(
                         rangesByTarget.computeIfAbsent(run.node().address(), _ -> new StringJoiner(",")),
@@ -55,7 +62,17 @@ public final class MapSubscription {
         }
         // node-redis cannot parse the endpoint of an IPv6 address.
         rangesByTarget.keySet().removeIf(target -> target.host().contains(":"));
-        return rangesByTarget.isEmpty() ? null : createMessage(view, rangesByTarget);
+        if (rangesByTarget.isEmpty()) {
+            return null;
+        }
+        redirector.recordMapPush(view);
+        return createMessage(view, rangesByTarget);
+    }
+
+    private static BitSet unite(BitSet first, BitSet second) {
+        BitSet union = (BitSet) first.clone();
+        union.or(second);
+        return union;
     }
 
     private static void addRanges(StringJoiner ranges, BitSet slots, int offset) {

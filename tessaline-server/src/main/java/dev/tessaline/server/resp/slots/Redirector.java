@@ -3,6 +3,7 @@ package dev.tessaline.server.resp.slots;
 import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.server.resp.session.ClientLibrary;
 import dev.tessaline.server.resp.session.ClientSession;
+import dev.tessaline.server.resp.session.TransactionState.Watch;
 import dev.tessaline.server.resp.slots.SlotView.LocalState;
 import java.time.Duration;
 import java.util.BitSet;
@@ -22,15 +23,29 @@ import org.jspecify.annotations.Nullable;
  *   <li>A command on several slots is never redirected, because no one target is right for it.
  *   <li>No command overtakes a redirected one of its slot. It follows that one to the same target, or else waits until
  *       the client has had time to repeat it. Where the client could be waiting for this reply first, it is refused.
+ *   <li>A connection with a watch gets no redirect, because a library would then run the block on another connection.
+ *       Instead {@code WATCH} itself is redirected, before the client's next reload can move its slot.
+ *   <li>A library that may repeat a whole pipeline gets no redirect in the same input as a block that runs, nor directly
+ *       after a served command of the same slot.
  * </ul>
  *
- * <p>Redirects form no loop, since their target serves the first misrouted commands of each connection too.
+ * <p>Redirects form no loop, since their target serves the first misrouted commands of each connection too. It delays a
+ * misrouted {@code WATCH} instead, until its own map has had time to change.
  */
 public final class Redirector {
     /** No library resends a command after this code, which means that the command was not applied. */
     private static final Decision REFUSAL = new Decision.Reject(
             "NOTREADY an earlier command on a slot of this command was redirected, and may not have run yet;"
                     + " this attempt was not applied; retry in 1 s");
+
+    private static final Decision BLOCK_REFUSAL = new Decision.Reject(
+            "NOTREADY an earlier command of this pipeline was redirected, so the library may repeat this block;"
+                    + " this attempt was not applied; retry");
+
+    private static final int NO_SLOT = -1;
+
+    private static final Decision WATCH_REFUSAL = new Decision.Reject(
+            "NOTREADY the slot of this key is moving to another node, so the watch has failed; restart the transaction");
 
     /** Outlasts the 5 s between reloads of the slot map that docs/clients.md recommends, and the spread of a new map. */
     private static final long RELOAD_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
@@ -47,16 +62,20 @@ public final class Redirector {
     /** How long a single redirect gets to take effect. redis-py reloads its map only after five or ten. */
     private static final long ESCALATION_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
+    private static final long WATCH_POLL_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+    private static final long MAX_WATCH_DELAY_NANOS = Duration.ofMillis(1200).toNanos();
+
     /** What a command does to its keys. Two event-time writes of a key may run in any order. */
     public enum Effect {
         READ,
+        WATCH,
         EVENT_TIME_WRITE,
         WRITE,
         MULTI_KEY_READ,
         MULTI_KEY_WRITE;
 
         boolean isRead() {
-            return this == READ || this == MULTI_KEY_READ;
+            return this == READ || this == WATCH || this == MULTI_KEY_READ;
         }
 
         boolean isMultiKey() {
@@ -76,9 +95,13 @@ public final class Redirector {
     /** What happens to a command that does not run at once. */
     public sealed interface Decision {
         /** The command gets {@code error}, and does not run. */
-        record Reject(String error) implements Decision {}
+        record Reject(String error) implements Decision {
+            public boolean isRedirect() {
+                return error.startsWith("MOVED ");
+            }
+        }
 
-        /** The command and all later ones start no earlier than {@code endNanos}. */
+        /** The command and all later ones start no earlier than {@code endNanos}. A {@code WATCH} is then checked again. */
         record Delay(long endNanos) implements Decision {}
     }
 
@@ -92,11 +115,20 @@ public final class Redirector {
     /** The local slots during the present run of misrouted commands. A change of them starts a new run. */
     private @Nullable BitSet runSlots;
 
+    /** The local slots at the last {@code SMIGRATED} message. */
+    private @Nullable BitSet pushedSlots;
+
     private long runStartNanos;
     private long runEndNanos;
     private boolean redirectDue;
     private long redirectDueNanos;
     private boolean redirectedInRun;
+
+    /** These describe the present batch: the commands that have arrived together. */
+    private int lastServedSlot = NO_SLOT;
+
+    private boolean batchHasBlock;
+    private boolean batchHasRedirect;
 
     public Redirector(SlotHints hints, ClientSession session) {
         this.hints = hints;
@@ -116,11 +148,46 @@ public final class Redirector {
             int earlierCount,
             boolean hasLaterInput,
             long nowNanos) {
-        pipeline.observeCommand(
-                firstKeyToken, effect.isRead() ? Effect.READ : effect, earlierCount, hasLaterInput, nowNanos);
+        Decision decision = decideCommand(command, firstKeyToken, effect, earlierCount, hasLaterInput, nowNanos);
+        if (!session.library.retriesWholePipelines()) {
+            return decision;
+        }
+        if (decision instanceof Decision.Reject rejection) {
+            batchHasRedirect |= rejection.isRedirect();
+        } else if (batchHasRedirect && session.transaction.isOpen()) {
+            return BLOCK_REFUSAL;
+        } else if (effect != Effect.WATCH) {
+            batchHasBlock |= session.transaction.isOpen();
+            lastServedSlot = KeyTokens.getSlot(firstKeyToken);
+        }
+        return decision;
+    }
+
+    /** Must follow each command, with or without keys, that ends the received input. */
+    public void endBatch() {
+        lastServedSlot = NO_SLOT;
+        batchHasBlock = false;
+        batchHasRedirect = false;
+    }
+
+    private @Nullable Decision decideCommand(
+            DataCommand command,
+            long firstKeyToken,
+            Effect effect,
+            int earlierCount,
+            boolean hasLaterInput,
+            long nowNanos) {
+        // The commands of a watched block run as one, which the client awaits.
+        if (!hasWatch() || !session.transaction.isOpen()) {
+            pipeline.observeCommand(
+                    firstKeyToken, effect.isRead() ? Effect.READ : effect, earlierCount, hasLaterInput, nowNanos);
+        }
         SlotView view = hints.findView();
         if (view == null) {
             return null;
+        }
+        if (redirected != null) {
+            redirected.recordInput(command.getArrivalNanos(), session.library.isSynchronous());
         }
         expireRedirects(nowNanos);
         RedirectedSlots earlier = redirected;
@@ -132,8 +199,15 @@ public final class Redirector {
             return earlier != null
                             && earlier.isPending(nowNanos)
                             && command.streamTokens().anyMatch(token -> earlier.contains(KeyTokens.getSlot(token)))
-                    ? delayOrRefuse(earlier, command)
+                    ? delayOrRefuse(view, earlier, command, nowNanos)
                     : null;
+        }
+        // The peers already omit this node from their maps.
+        if (effect == Effect.WATCH
+                && hints.getDrain().hasBegun()
+                && view.localState() != LocalState.STOPPING
+                && canDelayWatch(command, nowNanos)) {
+            return new Decision.Delay(nowNanos + WATCH_POLL_INTERVAL_NANOS);
         }
         boolean followsRedirect = earlier != null && earlier.contains(slot);
         // A pipeline of Jedis throws on MOVED, and does not reload its map.
@@ -142,19 +216,31 @@ public final class Redirector {
             return null;
         }
         hints.getDrain().recordCommand();
+        boolean mustStay = batchHasBlock || (hasWatch() && effect != Effect.WATCH);
         if (earlier != null && followsRedirect) {
-            if (earlier.isCurrent(view, slot)) {
-                return createRedirect(view, earlier, slot, command);
+            if (earlier.isCurrent(view, slot) && !mustStay) {
+                return createRedirect(view, slot, command);
             }
-            return earlier.isPending(nowNanos) ? delayOrRefuse(earlier, command) : null;
+            return earlier.isPending(nowNanos) ? delayOrRefuse(view, earlier, command, nowNanos) : null;
+        }
+        recordMisroutedCommand(view, nowNanos);
+        if (mustStay) {
+            return null;
+        }
+        if (effect == Effect.WATCH && mayLoseWatchByReload(view, nowNanos)) {
+            return checkMisroutedWatch(view, slot, command, nowNanos);
         }
         if (!isRedirectDue(view, slot, nowNanos)
                 || (earlier != null && !earlier.isCurrent(view, slot))
-                || !trySelectCommand(view, effect, hasLaterInput, nowNanos)) {
+                || !trySelectCommand(view, slot, effect, hasLaterInput, nowNanos)) {
             return null;
         }
-        redirected = earlier == null ? new RedirectedSlots(view.map()) : earlier;
-        return createRedirect(view, redirected, slot, command);
+        return createRedirect(view, slot, command);
+    }
+
+    /** Keeps a stopping node serving for a new watch of the connection, until the result is run. */
+    public Runnable registerWatch() {
+        return hints.getDrain().registerWatch();
     }
 
     SlotHints getHints() {
@@ -191,26 +277,75 @@ public final class Redirector {
         return pipeline.reliesOnOrder(nowNanos) && !view.localSlots().isEmpty();
     }
 
+    /** A failed watch counts too, since it must abort its block. */
+    boolean hasWatch() {
+        return session.transaction.findWatch() != null;
+    }
+
+    void recordMapPush(SlotView view) {
+        pushedSlots = view.localSlots();
+    }
+
+    /**
+     * Returns whether a misrouted {@code WATCH} is redirected even if no other command would be. A client that should keep
+     * its map is exempt, unless it has already been told to reload it.
+     */
+    @SuppressWarnings("ReferenceEquality") // The instance identifies the version of the local slots.
+    private boolean mayLoseWatchByReload(SlotView view, long nowNanos) {
+        return pushedSlots == view.localSlots()
+                || (!session.library.pinsTransactions() && (redirected != null || !mustKeepMap(view, nowNanos)));
+    }
+
+    /** The redirect waits until all nodes have the same map, since the reload that it starts could move the slot again. */
+    private @Nullable Decision checkMisroutedWatch(SlotView view, int slot, DataCommand command, long nowNanos) {
+        if (!view.hasTarget(slot) || (!view.gossiped() && view.localState() == LocalState.NORMAL)) {
+            return null;
+        }
+        boolean canRecordTarget = redirected == null || redirected.isCurrent(view, slot);
+        boolean mapHasSpread =
+                view.localState() == LocalState.STOPPING || nowNanos - runStartNanos >= GOSSIP_DELAY_NANOS;
+        if (!(canRecordTarget && mapHasSpread) && canDelayWatch(command, nowNanos)) {
+            return new Decision.Delay(nowNanos + WATCH_POLL_INTERVAL_NANOS);
+        }
+        return canRecordTarget ? createRedirect(view, slot, command) : WATCH_REFUSAL;
+    }
+
+    private static boolean canDelayWatch(DataCommand command, long nowNanos) {
+        return nowNanos - command.getArrivalNanos() < MAX_WATCH_DELAY_NANOS;
+    }
+
     /** Decides on a command that cannot follow a pending redirect of its slot. */
-    private @Nullable Decision delayOrRefuse(RedirectedSlots earlier, DataCommand command) {
+    private @Nullable Decision delayOrRefuse(
+            SlotView view, RedirectedSlots earlier, DataCommand command, long nowNanos) {
         if (earlier.wasUnreadAt(command.getArrivalNanos())) {
             return REFUSAL;
         }
         if (session.library.isSynchronous()) {
             return pipeline.isPipelining() ? REFUSAL : null;
         }
+        // The library may resend the redirected command to this connection, where it would follow a delayed one.
+        if (command.streamTokens().anyMatch(token -> earlier.hasLostTarget(view, KeyTokens.getSlot(token), nowNanos))) {
+            return REFUSAL;
+        }
         return new Decision.Delay(earlier.getExpiryNanos());
     }
 
-    private static Decision createRedirect(SlotView view, RedirectedSlots slots, int slot, DataCommand command) {
-        slots.recordRedirect(slot, command.getSequenceNumber());
+    private Decision createRedirect(SlotView view, int slot, DataCommand command) {
+        // The target of a repeated WATCH would miss the changes since the first one.
+        Watch watch = session.transaction.findWatch();
+        if (watch != null && watch.revision != null) {
+            return WATCH_REFUSAL;
+        }
+        if (redirected == null) {
+            redirected = new RedirectedSlots(view.map());
+        }
+        redirected.recordRedirect(slot, command.getSequenceNumber());
         return new Decision.Reject("MOVED " + slot + " "
                 + view.formatEndpoint(view.map().getNode(slot).address()));
     }
 
-    /** Records a misrouted command, and returns whether its client should be made to reload its map. */
     @SuppressWarnings("ReferenceEquality") // The instance identifies the version of the local slots.
-    private boolean isRedirectDue(SlotView view, int slot, long nowNanos) {
+    private void recordMisroutedCommand(SlotView view, long nowNanos) {
         if (runSlots != view.localSlots() || nowNanos - runEndNanos > MAX_MISROUTING_GAP_NANOS) {
             runSlots = view.localSlots();
             runStartNanos = nowNanos;
@@ -218,6 +353,10 @@ public final class Redirector {
             redirectedInRun = false;
         }
         runEndNanos = nowNanos;
+    }
+
+    /** Returns whether the client of a misrouted command should be made to reload its map. */
+    private boolean isRedirectDue(SlotView view, int slot, long nowNanos) {
         if (!view.hasTarget(slot) || !view.isSettled(nowNanos)) {
             return false;
         }
@@ -246,10 +385,13 @@ public final class Redirector {
     }
 
     /** The first redirect prefers a read at the end of the input, on which the fewest commands depend. */
-    private boolean trySelectCommand(SlotView view, Effect effect, boolean hasLaterInput, long nowNanos) {
+    private boolean trySelectCommand(SlotView view, int slot, Effect effect, boolean hasLaterInput, long nowNanos) {
         if (!redirectDue) {
             redirectDue = true;
             redirectDueNanos = nowNanos;
+        }
+        if (slot == lastServedSlot) {
+            return false;
         }
         long overdueNanos = nowNanos - redirectDueNanos;
         boolean redirectsAll = overdueNanos >= ESCALATION_DELAY_NANOS

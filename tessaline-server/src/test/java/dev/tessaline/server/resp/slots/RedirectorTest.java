@@ -5,12 +5,14 @@ import static dev.tessaline.server.resp.slots.SimulatedConnection.Outcome.REDIRE
 import static dev.tessaline.server.resp.slots.SimulatedConnection.Outcome.REFUSED;
 import static dev.tessaline.server.resp.slots.SimulatedConnection.Outcome.SERVED;
 import static dev.tessaline.server.resp.slots.SimulatedConnection.computeSlot;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.SlotReport;
+import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.session.ClientLibrary;
 import dev.tessaline.server.resp.slots.SimulatedConnection.Command;
 import dev.tessaline.server.resp.slots.SimulatedConnection.Outcome;
@@ -181,8 +183,79 @@ class RedirectorTest {
         Command later = client.runCommand(true, key);
 
         assertThat(later.outcome).isEqualTo(DELAYED);
-        assertThat(later.startNanos - redirect.writtenNanos).isEqualTo(SECOND.toNanos());
+        assertThat(later.arrivalNanos).isGreaterThan(redirect.writtenNanos);
+        assertThat(later.startNanos - later.arrivalNanos).isEqualTo(SECOND.toNanos());
         assertThat(client.runWrite(key)).isEqualTo(SERVED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"OTHER,DELAYED", "REDIS_PY,SERVED"})
+    void silenceOfAnAsynchronousClientDoesNotEndTheWaitForARedirectedCommand(
+            ClientLibrary library, Outcome expectedOutcome) {
+        client.session.library = library;
+        String key = shedLoad().getFirst();
+        assertThat(client.runRead(key)).isEqualTo(REDIRECTED);
+        node.setShare(0, SlotReport.FULL_SHARE);
+        node.advanceClock(Duration.ofMinutes(1));
+        client.redirector.expireRedirects(node.nowNanos);
+
+        assertThat(client.sendCommand(true, true, key).outcome).isEqualTo(expectedOutcome);
+        assertThat(client.runWrite(key)).isEqualTo(SERVED);
+    }
+
+    /** The library resends the redirected command to this node, where it would follow a delayed one. */
+    @Test
+    void commandIsRefusedIfTheTargetOfARecentRedirectHasFailed() {
+        node.setShare(0, 0);
+        node.advanceClock(SECOND);
+        String key = findKeyOf(1);
+        assertThat(client.runWrite(key)).isEqualTo(REDIRECTED);
+
+        node.view.markDown(1);
+        node.updateMap();
+
+        assertThat(client.runWrite(key)).isEqualTo(REFUSED);
+    }
+
+    @Test
+    void failedWatchPreventsRedirects() {
+        client.session.transaction.beginWatch();
+        node.setShare(0, 0);
+
+        assertThat(countSecondsUntilRedirect(() -> client.runWrite(initialKeys.getFirst())))
+                .isNull();
+    }
+
+    /** The client has learned of those slots from the node that lost them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lastPushNamesTheSlotsThatTheNodeHasGainedWhileItWithheldPushes(boolean pollsMeanwhile) {
+        MapSubscription subscription = new MapSubscription(client.redirector);
+        assertThat(subscription.pollMessage(node.nowNanos)).isNull();
+        node.setShare(1, 0);
+        int heldSlotCount = node.hints.findView().localSlots().cardinality();
+        node.advanceClock(Duration.ofSeconds(5));
+        runPipeline(true, initialKeys.getFirst(), initialKeys.getFirst());
+        if (pollsMeanwhile) {
+            assertThat(subscription.pollMessage(node.nowNanos)).isNull();
+        }
+        node.setShare(1, SlotReport.FULL_SHARE);
+
+        node.hints.excludeLocalNode();
+
+        var message = (Reply.Aggregate) subscription.pollMessage(node.nowNanos);
+        assertThat(countPushedSlots(message)).isGreaterThanOrEqualTo(heldSlotCount);
+    }
+
+    private static int countPushedSlots(Reply.Aggregate message) {
+        return ((Reply.Aggregate) message.elements().getLast())
+                .elements().stream()
+                        .map(move ->
+                                (Reply.Bulk) ((Reply.Aggregate) move).elements().getLast())
+                        .flatMap(ranges -> Stream.of(new String(ranges.bytes(), UTF_8).split(",", -1)))
+                        .map(range -> range.split("-", -1))
+                        .mapToInt(bounds -> Integer.parseInt(bounds[1]) - Integer.parseInt(bounds[0]) + 1)
+                        .sum();
     }
 
     @ParameterizedTest
@@ -347,7 +420,8 @@ class RedirectorTest {
         assertThat(subscription.pollMessage(node.nowNanos)).isNull();
 
         node.hints.excludeLocalNode();
-        assertThat(runPipeline(true, movedKey, movedKey)).isEqualTo(REDIRECTED);
+        assertThat(countSecondsUntilRedirect(() -> runDependentWrites(movedKey)))
+                .isEqualTo(1);
         assertThat(subscription.pollMessage(node.nowNanos)).isNotNull();
     }
 
@@ -358,8 +432,8 @@ class RedirectorTest {
                 .findFirst()
                 .orElseThrow();
 
-        assertThat(countSecondsUntilRedirect(() -> runPipeline(true, foreignKey, foreignKey)))
-                .isEqualTo(1);
+        assertThat(countSecondsUntilRedirect(() -> runDependentWrites(foreignKey)))
+                .isEqualTo(2);
     }
 
     /** One missed poll leaves the peer in the map, and three give its slots to others in this node's map alone. */
@@ -400,6 +474,13 @@ class RedirectorTest {
     private Outcome runPipeline(boolean write, String firstKey, String secondKey) {
         assertThat(client.sendCommand(write, true, firstKey).outcome).isEqualTo(SERVED);
         return client.runCommand(write, secondKey).outcome;
+    }
+
+    /** Pipelines two writes of {@code key}, and returns their outcome, which must be equal. */
+    private Outcome runDependentWrites(String key) {
+        Outcome first = client.sendCommand(true, true, key).outcome;
+        assertThat(client.runWrite(key)).isEqualTo(first);
+        return first;
     }
 
     private void checkTarget(Command command) {

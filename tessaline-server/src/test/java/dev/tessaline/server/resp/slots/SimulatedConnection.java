@@ -119,11 +119,15 @@ final class SimulatedConnection {
             }
             case null -> {}
         }
+        if (!hasLaterInput) {
+            redirector.endBatch();
+        }
         unanswered.add(command);
         return command;
     }
 
     void writeReplies() {
+        redirector.endBatch();
         while (!unanswered.isEmpty()) {
             Command command = unanswered.remove();
             redirector.recordWrittenReply(command.sequenceNumber, node.nowNanos);
