@@ -60,7 +60,7 @@ Every replica reply carries the descriptor under which the replica served the re
 2. A **query** needs consistent replies from the voting owners of two racks.
 3. A **store** needs the same, and where one of those two owners names a pending process, that process must store the
    value under the identical entry. A client's write also needs a majority of all owners and pending nodes, without those that
-   can no longer get the range.
+   can no longer get the range. The pending node of a fenced entry is one of those, whatever the state of its member.
 
 A write queries the highest version and stores a higher one. Replicas may [omit a record](uncached-requests.md) that is older than the write's time. A read queries, and stores the highest version before
 returning it unless both owners have it and neither has a pending node. To find a rack's owner, the coordinator follows the nodes that replies

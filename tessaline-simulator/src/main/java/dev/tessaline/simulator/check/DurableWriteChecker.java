@@ -69,7 +69,8 @@ final class DurableWriteChecker {
         return candidate.state().role() == Role.PENDING
                 && votes.stream()
                         .allMatch(
-                                vote -> vote.state().descriptor().getEntry(rack).equals(candidate.getEntry()))
+                                vote -> vote.state().descriptor().getEntry(rack).equals(candidate.getEntry())
+                                        && !vote.state().descriptor().isFenced(rack))
                 && votes.stream()
                         .anyMatch(vote ->
                                 vote.nodeId().equals(candidate.getEntry().owner()))

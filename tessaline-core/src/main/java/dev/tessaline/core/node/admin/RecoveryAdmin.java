@@ -60,7 +60,7 @@ final class RecoveryAdmin {
                 .filter(node -> node.report() != null)
                 .map(MemberStatus::member)
                 .toList();
-        RangeSet ranges = status.unavailableRanges();
+        RangeSet ranges = status.availability().findRangesWithoutTwoOwners();
         context.createPoll(OwnershipRpc.LIST_COPIES, TIMEOUT)
                 .collectResponses(
                         members,
@@ -74,7 +74,7 @@ final class RecoveryAdmin {
 
     /** Sends the part of {@code request} that is unavailable in {@code status}, and passes on the part that members have accepted. */
     void sendRequest(ClusterStatus status, RecoveryRequest request, Consumer<RangeSet> onStarted) {
-        RangeSet ranges = status.unavailableRanges().intersect(request.ranges());
+        RangeSet ranges = status.availability().findRangesWithoutTwoOwners().intersect(request.ranges());
         List<Member> upMembers = status.nodes().stream()
                 .filter(MemberStatus::up)
                 .map(MemberStatus::member)

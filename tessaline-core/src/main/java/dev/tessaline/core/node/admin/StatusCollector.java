@@ -69,6 +69,7 @@ final class StatusCollector {
     private final List<Consumer<ClusterStatus>> waitingCallers = new ArrayList<>();
     private final List<List<String>> stopRequests = new ArrayList<>();
     private final ReplicaVerifier verifier;
+    private final ReplicaStatePoll statePoll;
     private boolean polling;
     private long lastPollNanos;
     private long polledKeyCount = HealthRequest.UNKNOWN_COUNT;
@@ -82,6 +83,7 @@ final class StatusCollector {
         this.view = services.getMembership();
         this.localProcess = context.localProcess();
         this.verifier = new ReplicaVerifier(context, services.getReplicaProbe());
+        this.statePoll = new ReplicaStatePoll(context, view, services.getPublishedRanges());
         this.healthPoll = context.createPoll(NodeMessages.GET_HEALTH, POLL_TIMEOUT);
         this.ownershipPoll = context.createPoll(NodeMessages.GET_OWNERSHIP, POLL_TIMEOUT);
         context.rpc().register(NodeMessages.GET_HEALTH, (_, request, reply) -> {
@@ -176,7 +178,20 @@ final class StatusCollector {
         plan.addReplicas(ranges);
         requests.forEach(names -> plan.addCoordinators(Set.copyOf(names), replies.summaries.keySet()));
         Lane lane = services.getPeers().hasRefutedVerdict() ? Lane.CONTROL : Lane.DATAGRAM;
-        verifier.findFaults(plan, lane, faults -> onComplete.accept(availability.withFaults(faults)));
+        Set<NodeId> participantIds = availability.findParticipants(ranges, Integer.MAX_VALUE);
+        List<Member> stateHolders = replies.members.stream()
+                .filter(member -> participantIds.contains(member.id()) || replies.details.containsKey(member.id()))
+                .toList();
+        List<List<Member>> stoppedMembers = requests.stream()
+                .map(names -> replies.members.stream()
+                        .filter(member -> names.contains(member.name()))
+                        .toList())
+                .toList();
+        verifier.findFaults(
+                plan,
+                lane,
+                faults -> statePoll.addStates(
+                        availability.withFaults(faults), ranges, stateHolders, stoppedMembers, onComplete));
     }
 
     private void pollMembers(Consumer<Replies> onComplete) {

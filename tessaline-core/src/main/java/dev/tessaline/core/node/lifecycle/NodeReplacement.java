@@ -211,7 +211,10 @@ final class NodeReplacement {
                         .getTokenMap()
                         .getTokenRanges(predecessor.id())
                         .union(status.availability().findRangesAwaiting(predecessor));
-                if (status.unavailableRanges().intersect(ranges).isEmpty()
+                if (status.availability()
+                                .findRangesWithoutTwoOwners()
+                                .intersect(ranges)
+                                .isEmpty()
                         && isAwaited(predecessor.id())
                         && membership.isReportedDown(predecessor.id())) {
                     context.getLog().info("removing %s, which is DOWN".formatted(predecessor.name()));

@@ -26,9 +26,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Derives from one status poll which keys have a quorum, and which would have one without some nodes. Immutable.
  *
- * <p>The participants of a range are its three owners, and each node that is to receive it by handoff. By the quorum rule,
- * writes succeed while at most one participant is out. A receiver counts before its handoff begins, because that may be at
- * any moment. Two owners that do not reach each other form no quorum. The cost follows the number of unsettled and stopped nodes, not the size of the cluster.
+ * <p>The participants of a range are its three owners, and each node that is to receive it by handoff. Where a move
+ * has begun, the quorum rule itself judges the {@link ReportedStates}. Elsewhere it needs two of three owners. A stop may also put
+ * at most one participant out, so a receiver counts before its handoff begins, because that may be at any moment.
+ * Two owners that do not reach each other form no quorum. The cost follows the number of unsettled and stopped nodes, not the size of the cluster.
  */
 public final class Availability {
     /** The view of a node without a cluster, in which no key is available. */
@@ -49,6 +50,7 @@ public final class Availability {
     private final List<PendingRange> pendingRanges;
     private final List<RangeSet> rangesWithoutOwnerByRack;
     private final List<ReplicaFault> faults;
+    private final ReportedStates states;
 
     /**
      * A member that may not vote on exactly its target ranges.
@@ -79,7 +81,13 @@ public final class Availability {
     private record Deviation(RangeSet targetRanges, RangeSet missingRanges, RangeSet surplusRanges) {}
 
     public Availability(TokenMap tokenMap, List<UnsettledMember> unsettledMembers) {
-        this(tokenMap, tokenMap.getPendingRanges(), unsettledMembers, List.of(), new ConcurrentHashMap<>());
+        this(
+                tokenMap,
+                tokenMap.getPendingRanges(),
+                unsettledMembers,
+                List.of(),
+                ReportedStates.NONE,
+                new ConcurrentHashMap<>());
     }
 
     private Availability(
@@ -87,7 +95,9 @@ public final class Availability {
             List<PendingRange> pendingRanges,
             Collection<UnsettledMember> unsettledMembers,
             List<ReplicaFault> faults,
+            ReportedStates states,
             Map<NodeId, Deviation> deviationsById) {
+        this.states = states;
         this.faults = faults;
         this.tokenMap = tokenMap;
         this.pendingRanges = pendingRanges;
@@ -104,7 +114,11 @@ public final class Availability {
     public Availability withFaults(List<ReplicaFault> newFaults) {
         return newFaults.isEmpty()
                 ? this
-                : new Availability(tokenMap, pendingRanges, unsettledById.values(), newFaults, deviationsById);
+                : new Availability(tokenMap, pendingRanges, unsettledById.values(), newFaults, states, deviationsById);
+    }
+
+    public Availability withStates(ReportedStates newStates) {
+        return new Availability(tokenMap, pendingRanges, unsettledById.values(), faults, newStates, deviationsById);
     }
 
     /** Returns the ranges with fewer than three working owners that all reach each other. */
@@ -113,9 +127,24 @@ public final class Availability {
                 rangesWithoutOwnerByRack.stream(), streamLinkFaults(List.of()).map(this::findAffectedRanges)));
     }
 
-    /** Returns the ranges without two working owners that reach each other. */
+    /** Returns the ranges whose writes fail. */
     public RangeSet findUnavailableRanges() {
+        return findRangesWithoutTwoOwners().union(findUnwritableMovingRanges(List.of()));
+    }
+
+    /** Returns the ranges without two working owners that reach each other. */
+    public RangeSet findRangesWithoutTwoOwners() {
         return findRangesWithoutQuorum(rangesWithoutOwnerByRack, List.of());
+    }
+
+    /** Returns the ranges in which the reported states give no quorum without {@code stoppedMembers}. A refusal needs no working disk. */
+    public RangeSet findUnwritableMovingRanges(Collection<Member> stoppedMembers) {
+        Set<NodeId> stoppedIds = stoppedMembers.stream().map(Member::id).collect(Collectors.toSet());
+        return states.findUnwritableRanges(reply -> {
+            UnsettledMember node = unsettledById.get(reply.node());
+            return !stoppedIds.contains(reply.node())
+                    && (node == null || node.isWorking() || !reply.status().isSuccess());
+        });
     }
 
     /** Returns the ranges whose requests could fail while {@code stoppedMembers} are stopped. */
@@ -131,6 +160,7 @@ public final class Availability {
         return findOverlap(outages)
                 .union(rangesWithoutQuorum)
                 .union(rangesLostByCoordinators)
+                .union(findUnwritableMovingRanges(stoppedMembers))
                 .union(brokenMovingRanges.intersect(unite(outages.stream())));
     }
 

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param joinWaitCause why a blank node does not join although a seed belongs to a cluster
  * @param cluster null while the node has not started as a member
  * @param candidates the blank processes that a blank node knows
- * @param unavailableRanges the ranges with fewer than two voting replicas
+ * @param unavailableRanges the ranges whose writes find no quorum
  * @param underReplicatedRanges the ranges with fewer than three voting replicas
  * @param healing null while the node has not started as a member
  * @param nodes the members that have not departed, by rack and name

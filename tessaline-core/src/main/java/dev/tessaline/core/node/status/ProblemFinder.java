@@ -101,9 +101,14 @@ public final class ProblemFinder {
         return Stream.of(new Problem(
                 ProblemKind.KEYS_UNAVAILABLE,
                 null,
-                "%s of keys have fewer than two working replicas%s%s"
+                "%s of keys %s%s%s"
                         .formatted(
                                 formatShare(status.unavailableRanges().getRingFraction()),
+                                status.availability()
+                                                .findRangesWithoutTwoOwners()
+                                                .containsAll(status.unavailableRanges())
+                                        ? "have fewer than two working replicas"
+                                        : "have no majority of their owners and receivers",
                                 names.isEmpty() ? "" : ", for lack of " + formatNames(names),
                                 status.availability().describeFaults(status.unavailableRanges())),
                 null));

@@ -66,6 +66,11 @@ public record RangeDescriptor(List<Entry> entries, List<Claim> claims) implement
         return fences(rack, getEntry(rack));
     }
 
+    /** Returns whether a handoff or a takeover is unfinished in any rack. */
+    public boolean hasMove() {
+        return !claims.isEmpty() || entries.stream().anyMatch(entry -> entry.pending() != null);
+    }
+
     @SuppressWarnings("ReferenceEquality") // A shortcut for the request path, where equal descriptors are one instance.
     public RangeDescriptor merge(RangeDescriptor other) {
         if (this == other || equals(other)) {

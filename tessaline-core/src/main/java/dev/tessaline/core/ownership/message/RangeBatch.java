@@ -10,7 +10,7 @@ import java.util.function.Function;
 
 /** The requests to one peer, or its reports: {@code count:varint (firstToken:8 lastToken:8 value)*}. */
 public record RangeBatch<V extends Encodable>(List<Interval<V>> items) implements Encodable {
-    static <V extends Encodable> RangeBatch<V> decode(WireReader reader, Function<WireReader, V> valueDecoder) {
+    public static <V extends Encodable> RangeBatch<V> decode(WireReader reader, Function<WireReader, V> valueDecoder) {
         return new RangeBatch<>(
                 reader.readList(item -> new Interval<V>(TokenRange.decode(item), valueDecoder.apply(item))));
     }

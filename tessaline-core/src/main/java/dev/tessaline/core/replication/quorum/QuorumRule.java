@@ -4,6 +4,7 @@ import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.ProcessRef;
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.replication.protocol.ReplyStatus;
+import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import java.util.List;
 import java.util.function.Predicate;
@@ -46,12 +47,15 @@ public final class QuorumRule {
      * Returns whether a majority of the owners and pending nodes in the merged descriptor stored the version, which a
      * client's write needs besides {@link #hasStoreQuorum}. A pending node that {@linkplain ReplicaReply#refusesHandoff is not receiving}, or
      * for which {@code isDeparted} holds, is not counted as a replica. Neither is a departed owner beside a pending node, so that rack counts once.
+     * So does a rack with a fenced entry, whose handoff can no longer yield a vote.
      */
     public static boolean hasNodeMajority(List<ReplicaReply> replies, Predicate<NodeId> isDeparted) {
         int replicaCount = 0;
         int holderCount = 0;
-        for (Entry entry : mergeDescriptors(replies).entries()) {
-            ProcessRef pending = entry.pending();
+        RangeDescriptor descriptor = mergeDescriptors(replies);
+        for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
+            Entry entry = descriptor.getEntry(rack);
+            ProcessRef pending = descriptor.isFenced(rack) ? null : entry.pending();
             if (pending == null || !isDeparted.test(entry.owner())) {
                 replicaCount++;
                 holderCount += holdsStore(findReply(replies, entry.owner())) ? 1 : 0;
@@ -63,6 +67,11 @@ public final class QuorumRule {
             }
         }
         return holderCount * 2 > replicaCount;
+    }
+
+    /** Returns whether a client's write succeeds if exactly {@code replies} answer its store. Their owners answer its query too. */
+    public static boolean hasWriteQuorum(List<ReplicaReply> replies, Predicate<NodeId> isDeparted) {
+        return hasStoreQuorum(replies) && hasNodeMajority(replies, isDeparted);
     }
 
     static RangeDescriptor mergeDescriptors(List<ReplicaReply> replies) {
