@@ -58,12 +58,22 @@ public final class KeyReplacer {
      *
      * @param dryRun whether they are only counted
      * @param startMicros the cluster time at which the job began, or 0 if unknown. The bounds apply to every later DEL.
+     * @param repeated whether an earlier task of the job may have written the keys
      */
-    public record Selection(long minTimestampMicros, long maxTimestampMicros, boolean dryRun, long startMicros) {
+    public record Selection(
+            long minTimestampMicros, long maxTimestampMicros, boolean dryRun, long startMicros, boolean repeated) {
         public static final Selection ALL = new Selection(Long.MIN_VALUE, Long.MAX_VALUE, false, 0);
 
+        public Selection(long minTimestampMicros, long maxTimestampMicros, boolean dryRun, long startMicros) {
+            this(minTimestampMicros, maxTimestampMicros, dryRun, startMicros, false);
+        }
+
         public Selection withStartTime(long timeMicros) {
-            return new Selection(minTimestampMicros, maxTimestampMicros, dryRun, timeMicros);
+            return new Selection(minTimestampMicros, maxTimestampMicros, dryRun, timeMicros, repeated);
+        }
+
+        public Selection asRepeated() {
+            return new Selection(minTimestampMicros, maxTimestampMicros, dryRun, startMicros, true);
         }
 
         public boolean isWithinBounds(long timeMicros) {

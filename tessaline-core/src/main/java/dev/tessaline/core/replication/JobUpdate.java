@@ -1,12 +1,15 @@
 package dev.tessaline.core.replication;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.tessaline.core.store.ChangeHistory;
 import dev.tessaline.core.store.HashFields;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.RequestId;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.store.WriteInfo;
+import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireReader;
@@ -14,6 +17,7 @@ import dev.tessaline.core.wire.WireWriter;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>A step without a ticket plans the write, and returns a {@link JobTicket} with the key's revision.
  *   <li>The caller proves that the job is still running.
- *   <li>A step with the ticket writes if the key still has that revision, and otherwise plans again. It may be resent.
+ *   <li>A step with the ticket writes if the key still has that revision, and otherwise plans again. It may be resent,
+ *       so it fails instead if the key's history no longer tells whether an earlier attempt was applied.
  * </ol>
  *
  * <p>A paused node can run the last step at any time after the job has ended. Every write after that end follows the
@@ -68,6 +73,16 @@ public abstract class JobUpdate implements KeyUpdate, Encodable {
      */
     protected abstract UpdateResult planWrite(KeyState state, UpdateTime time);
 
+    /** Returns the cluster time at which the job began if several of its tasks may write the key, and otherwise 0. */
+    protected long getJobStartMicros() {
+        return 0;
+    }
+
+    /** Returns whether an earlier task of the job, whose tickets are lost, may have written the key. */
+    protected boolean isRepeated() {
+        return false;
+    }
+
     @Override
     @SuppressWarnings("ReferenceEquality") // See planWrite.
     public final UpdateResult apply(KeyState state, UpdateTime time) {
@@ -90,6 +105,24 @@ public abstract class JobUpdate implements KeyUpdate, Encodable {
         if (newState == null || newState == state) {
             return plan;
         }
+        RequestId jobId = getJobRequestId();
+        if (jobId != null && isRepeated()) {
+            OptionalLong reply = findReplyByNonce(state, jobId.nonce());
+            if (reply.isPresent()) {
+                return UpdateResult.ofNoChange(reply.getAsLong());
+            }
+            if (isSetAfter(state, jobId.timeMicros(), time)) {
+                return UpdateResult.ofNoChange(plan.number());
+            }
+        }
+        if ((ticket != null && mayHideWrite(state, ticket.requestId()))
+                || (ticket == null && jobId != null && isRepeated() && mayHideWrite(state, jobId))) {
+            return UpdateResult.ofError(
+                    ("key %s may or may not have been stored, and clients may have changed or deleted it since, so it was not written again; "
+                                    + "check the key, since a repeated command replaces those changes")
+                            .formatted(key));
+        }
+        RequestId requestId = state.createRequestId(computeNonce(time.getMicros()), time);
         int conflictCount = ticket == null ? 0 : ticket.conflictCount() + 1;
         if (conflictCount == MAX_CONFLICT_COUNT) {
             return UpdateResult.ofError(
@@ -98,7 +131,9 @@ public abstract class JobUpdate implements KeyUpdate, Encodable {
         }
         var nextTicket = new JobTicket(
                 state.getRevision(),
-                state.createRequestId(computeNonce(time.getMicros()), time),
+                jobId == null
+                        ? requestId
+                        : new RequestId(Math.max(requestId.timeMicros(), jobId.timeMicros()), jobId.nonce()),
                 time.getMicros(),
                 newState.getWriteInfo().floor().timestampMicros(),
                 plan.number(),
@@ -154,6 +189,47 @@ public abstract class JobUpdate implements KeyUpdate, Encodable {
     /** Returns whether the ticket, if there is one, was issued for this key and record. */
     final boolean hasValidTicket() {
         return ticket == null || ticket.requestId().nonce() == computeNonce(ticket.readTimeMicros());
+    }
+
+    /** Returns the lowest request id that a task of the job gives its write. All of them have its nonce. */
+    private @Nullable RequestId getJobRequestId() {
+        long startMicros = getJobStartMicros();
+        return startMicros == 0 ? null : new RequestId(startMicros, computeNonce(startMicros));
+    }
+
+    private static OptionalLong findReplyByNonce(KeyState state, long nonce) {
+        return state.getHistory().changes().stream()
+                .filter(change ->
+                        change.requestId() != null && change.requestId().nonce() == nonce)
+                .mapToLong(ChangeHistory.Change::reply)
+                .findFirst();
+    }
+
+    /** Like {@link #isOverwritten}, without a read to compare with. A SET above a future timestamp may be of any time. */
+    private static boolean isSetAfter(KeyState state, long timeMicros, UpdateTime time) {
+        Version root = state.getHistory().root();
+        return !root.isReport()
+                && !WriteInfo.ofBlindWrite(root).floorSetByReport()
+                && root.timestampMicros() > timeMicros + ClusterClock.MAX_WRITER_SKEW_MICROS
+                && root.timestampMicros() <= time.now().latestMicros();
+    }
+
+    /** Returns whether a write with {@code requestId}, or a later id, may have taken effect and left the key's history. */
+    private boolean mayHideWrite(KeyState state, RequestId requestId) {
+        ChangeHistory history = state.getHistory();
+        Version covered = history.coveredAbove();
+        // With a ticket, isOverwritten has judged the root.
+        if ((ticket == null || !covered.equals(history.root()))
+                && covered.timestampMicros() >= requestId.timeMicros()) {
+            return true;
+        }
+        // Only a report can follow a purge with a lower timestamp, and a key that has held one is not purged.
+        boolean predatesRequest = Stream.concat(
+                        Stream.of(covered), history.changes().stream().map(ChangeHistory.Change::ballot))
+                .anyMatch(version -> !version.isNone()
+                        && version.timestampMicros() < requestId.timeMicros()
+                        && (!version.isReport() || record.version().hasReportHistory()));
+        return state.getPurgedRound() >= requestId.timeMicros() && !predatesRequest;
     }
 
     /** Two jobs share a request id only if they write the same record at the same time. */

@@ -213,12 +213,29 @@ class JobWriteTest extends JobFixture {
 
     @ParameterizedTest
     @EnumSource(Kind.class)
-    void aJobWritesAnAbsentKeyAfterAPurgeOfAnotherKey(Kind kind) {
+    void aJobWritesAnAbsentKeyAfterAPurgeOfAnEarlierTombstone(Kind kind) {
+        Key otherKey = Key.of("{vehicle:1}:other");
+        this.<WriteResult>runRequest((service, call) -> service.delete(otherKey, call));
+        cluster.runFor(Duration.ofSeconds(59));
+        SimulatedJob job = startJob(kind, createValue("job"));
+        cluster.runUntil("the tombstone is purged", () -> cluster.getNode("b1").getStoredValue(otherKey) == null);
+
+        finishJob(job);
+
+        assertThat(readAfterDelayedStores()).isEqualTo("job");
+    }
+
+    @ParameterizedTest
+    @EnumSource(Kind.class)
+    void onlyANewJobWritesAnAbsentKeyAfterAPurgeHasPassedItsRead(Kind kind) {
         SimulatedJob job = startJob(kind, createValue("job"));
         this.<WriteResult>runRequest((service, call) -> service.delete(Key.of("{vehicle:1}:other"), call));
         cluster.runFor(Duration.ofMinutes(3));
-        finishJob(job);
 
+        // The key looks as if the job had written it, and a client had deleted it before that purge.
+        assertThat(readAfterDelayedStores()).isNull();
+        assertThat(job.hasEnded()).isFalse();
+        runJob(kind, createValue("job"));
         assertThat(readAfterDelayedStores()).isEqualTo("job");
     }
 

@@ -25,6 +25,9 @@ final class SingleCopyPhase implements Phase {
     private final Queue<TaskStatus.Result> results = new ConcurrentLinkedQueue<>();
     private final DoubleAdder doneFraction = new DoubleAdder();
 
+    /** The ranges of all tasks so far. Guarded by this phase. */
+    private RangeSet startedRanges = RangeSet.EMPTY;
+
     SingleCopyPhase(BackupCluster cluster, TaskTemplate template, LongUnaryOperator taskEnd) {
         this.cluster = cluster;
         this.template = template;
@@ -62,8 +65,10 @@ final class SingleCopyPhase implements Phase {
     }
 
     @Override
-    public Task createTask(TokenRange range) {
-        return template.createTask(range);
+    public synchronized Task createTask(TokenRange range) {
+        boolean repeated = startedRanges.intersects(RangeSet.of(range));
+        startedRanges = startedRanges.union(RangeSet.of(range));
+        return (repeated ? template.asRepeated() : template).createTask(range);
     }
 
     @Override
