@@ -15,6 +15,8 @@ import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteInfo;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
+import java.util.Arrays;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,16 @@ public final class KeyReplacement extends JobUpdate {
     }
 
     @Override
+    protected long getJobStartMicros() {
+        return selection.startMicros();
+    }
+
+    @Override
+    protected boolean isRepeated() {
+        return selection.repeated();
+    }
+
+    @Override
     protected UpdateResult planWrite(KeyState state, UpdateTime time) {
         VersionedValue record = getRecord();
         byte[] value = Expiry.isExpired(record.expiresAtMillis(), time.now()) ? null : record.value();
@@ -79,7 +91,7 @@ public final class KeyReplacement extends JobUpdate {
         OptionalLong selectedMicros = undated
                 ? OptionalLong.of(
                         Math.clamp(time.getMicros(), selection.minTimestampMicros(), selection.maxTimestampMicros()))
-                : findSelectedMicros(state.getWriteInfo());
+                : findSelectedMicros(state);
         if (selectedMicros.isEmpty()) {
             return createResult(state, UNCHANGED_REPLY);
         }
@@ -128,13 +140,7 @@ public final class KeyReplacement extends JobUpdate {
             return state;
         }
         WriteInfo times = isUndated(state) ? WriteInfo.NONE : state.getWriteInfo();
-        return state.withReportHistory()
-                .withWriteInfo(new WriteInfo(
-                        floorInfo.floor(),
-                        floorInfo.floorSetByReport(),
-                        times.eventTimeMillis(),
-                        times.writeTimeMicros(),
-                        times.replacedWriteTimeMicros()));
+        return state.withReportHistory().withWriteInfo(floorInfo.withTimesOf(times));
     }
 
     /** Returns the write info with the higher floor, of the key and the backup. A wrong one of the backup counts as the present. */
@@ -157,15 +163,45 @@ public final class KeyReplacement extends JobUpdate {
                         || (!state.hasReportHistory() && info.writeTimeMicros() < selection.startMicros()));
     }
 
-    /** Returns the first time of a write that is within the bounds. Only the write of a job has different times. */
-    private OptionalLong findSelectedMicros(WriteInfo info) {
+    /** Returns the first time of the key's last write that is within the bounds. */
+    private OptionalLong findSelectedMicros(KeyState state) {
+        WriteInfo info = state.getWriteInfo();
         return Stream.of(
                         info.replacedWriteTimeMicros().stream(),
-                        info.eventTimeMillis().stream().map(timeMillis -> timeMillis * 1000),
+                        findChangedEventTimeMillis(state).stream().map(timeMillis -> timeMillis * 1000),
                         OptionalLong.of(info.writeTimeMicros()).stream())
                 .flatMapToLong(times -> times)
                 .filter(selection::isWithinBounds)
                 .findFirst();
+    }
+
+    /**
+     * Returns the event time of the report by which the key differs from the backup. If only its expiry differs, the
+     * write time dates that. A hash has one only if all fields that differ are reports within the bounds, since the others would revert too.
+     */
+    private OptionalLong findChangedEventTimeMillis(KeyState state) {
+        VersionedValue record = getRecord();
+        if (!state.isHash()) {
+            OptionalLong eventTimeMillis = state.getWriteInfo().eventTimeMillis();
+            boolean unchanged = state.hasValue()
+                    && eventTimeMillis.equals(record.getEventTimeMillis())
+                    && Arrays.equals(state.getValue(), record.value());
+            return unchanged ? OptionalLong.empty() : eventTimeMillis;
+        }
+        HashFields hash = state.readHash();
+        HashFields backup = record.isHash() ? readHash() : new HashFields(HashFields.NO_TIME);
+        List<HashFields.Field> changedFields = hash.getFields().stream()
+                .filter(field -> !backup.hasField(field))
+                .toList();
+        boolean selected = backup.getFields().stream().allMatch(field -> hash.findValue(field.name()) != null)
+                && changedFields.stream()
+                        .allMatch(field -> field.eventTimeMillis() != HashFields.NO_TIME
+                                && selection.isWithinBounds(field.eventTimeMillis() * 1000));
+        return selected
+                ? changedFields.stream()
+                        .mapToLong(HashFields.Field::eventTimeMillis)
+                        .max()
+                : OptionalLong.empty();
     }
 
     /**

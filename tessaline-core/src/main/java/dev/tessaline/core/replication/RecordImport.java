@@ -134,11 +134,16 @@ public final class RecordImport extends JobUpdate {
             return UpdateResult.ofNoChange(SKIPPED_REPLY);
         }
         HashFields hash = (eventTimeMillis.isPresent() ? state : state.withoutValue(time)).readHash();
+        HashFields imported = readHash();
+        long presentFloorMillis = hash.getMaxFloorMillis();
         boolean stored = false;
-        for (HashFields.Field field : readHash().getFields()) {
+        boolean held = false;
+        for (HashFields.Field field : imported.getFields()) {
             if (field.eventTimeMillis() == HashFields.NO_TIME) {
                 hash.setField(field.name(), field.value(), time.getMillis());
                 stored = true;
+            } else if (hash.hasField(field)) {
+                held = true;
             } else {
                 stored |= hash.restoreField(field.name(), field.value(), field.eventTimeMillis());
             }
@@ -147,9 +152,25 @@ public final class RecordImport extends JobUpdate {
         if (violation != null) {
             return UpdateResult.ofError(violation);
         }
-        return stored
-                ? createStoredResult(state.withHash(hash, getRecord().expiresAtMillis(), time), time)
+        boolean keepsOwnField = !hash.hasSameFields(imported);
+        long expiresAtMillis = getRecord().expiresAtMillis();
+        if (keepsOwnField
+                && (eventTimeMillis.orElse(0) <= presentFloorMillis
+                        || isEarlierExpiry(expiresAtMillis, state.getExpiresAtMillis()))) {
+            // The record's expiry must not end those fields early, and only a later record may extend them.
+            expiresAtMillis = state.getExpiresAtMillis();
+        }
+        if (stored || expiresAtMillis != state.getExpiresAtMillis()) {
+            return createStoredResult(state.withHash(hash, expiresAtMillis, time), time);
+        }
+        return held
+                ? UpdateResult.ofChange(state, keepsOwnField ? SKIPPED_REPLY : STORED_REPLY)
                 : UpdateResult.ofNoChange(SKIPPED_REPLY);
+    }
+
+    private static boolean isEarlierExpiry(long expiresAtMillis, long otherMillis) {
+        return expiresAtMillis != VersionedValue.NO_EXPIRY
+                && (otherMillis == VersionedValue.NO_EXPIRY || expiresAtMillis < otherMillis);
     }
 
     private UpdateResult createStoredResult(KeyState newState, UpdateTime time) {

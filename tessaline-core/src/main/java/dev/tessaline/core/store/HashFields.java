@@ -133,13 +133,15 @@ public final class HashFields implements Encodable {
 
     /** Returns whether both hashes have the same names, values and event times. */
     public boolean hasSameFields(HashFields other) {
-        return fields.size() == other.fields.size()
-                && fields.entrySet().stream().allMatch(entry -> {
-                    Field otherField = other.fields.get(entry.getKey());
-                    return otherField != null
-                            && otherField.eventTimeMillis == entry.getValue().eventTimeMillis
-                            && Arrays.equals(otherField.value, entry.getValue().value);
-                });
+        return fields.size() == other.fields.size() && fields.values().stream().allMatch(other::hasField);
+    }
+
+    /** Returns whether this hash has the name, value and event time of {@code field}. */
+    public boolean hasField(Field field) {
+        Field present = fields.get(toText(field.name));
+        return present != null
+                && present.eventTimeMillis == field.eventTimeMillis
+                && Arrays.equals(present.value, field.value);
     }
 
     /** Sets a field, which then ignores reports up to {@code nowMillis}. Returns whether it is new. */

@@ -14,7 +14,7 @@ import java.util.OptionalLong;
  * @param floor the key ignores the reports up to this version. It is at most the record's version.
  * @param floorSetByReport whether the millisecond of the floor is an event time, which may validly be ahead
  * @param eventTimeMillis present for a report
- * @param writeTimeMicros when the write was made, which for a SETNEWER is its event time; 0 for a key without a write
+ * @param writeTimeMicros when the value or the expiry was last written, which for a SETNEWER is its event time; 0 for a key without a write
  * @param replacedWriteTimeMicros the time by which a restore selected the record that this one replaced
  */
 public record WriteInfo(
@@ -56,6 +56,17 @@ public record WriteInfo(
                 (flags & REPLACED_TIME_FLAG) != 0
                         ? OptionalLong.of(RelativeTimes.readTime(reader, writeTimeMicros))
                         : OptionalLong.empty());
+    }
+
+    /** Returns the times after a client has changed only the expiry at {@code timeMicros}. */
+    public WriteInfo withWriteTime(long timeMicros) {
+        return new WriteInfo(floor, floorSetByReport, eventTimeMillis, timeMicros, OptionalLong.empty());
+    }
+
+    /** Returns this floor with the times of {@code other}. */
+    public WriteInfo withTimesOf(WriteInfo other) {
+        return new WriteInfo(
+                floor, floorSetByReport, other.eventTimeMillis, other.writeTimeMicros, other.replacedWriteTimeMicros);
     }
 
     public long getFloorMillis() {

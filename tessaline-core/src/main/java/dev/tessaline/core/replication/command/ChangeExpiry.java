@@ -41,7 +41,8 @@ public record ChangeExpiry(Expiry newExpiry, int conditions, boolean returnsValu
         if (state.hasValue()
                 && (conditions & ~getSatisfiedConditions(state.getExpiresAtMillis(), expiresAtMillis)) == 0) {
             boolean expired = Expiry.isExpired(expiresAtMillis, time.now());
-            result = UpdateResult.ofChange(expired ? state.withoutValue(time) : state.withExpiry(expiresAtMillis), 1);
+            result = UpdateResult.ofChange(
+                    expired ? state.withoutValue(time) : changeExpiry(state, expiresAtMillis, time), 1);
         }
         return returnsValue ? result.withValue(state.getValue()) : result;
     }
@@ -49,6 +50,15 @@ public record ChangeExpiry(Expiry newExpiry, int conditions, boolean returnsValu
     @Override
     public Expiry getExpiry() {
         return newExpiry;
+    }
+
+    /** Another expiry renews the write time, by which a restore selects the key. */
+    private static KeyState changeExpiry(KeyState state, long expiresAtMillis, UpdateTime time) {
+        return expiresAtMillis == state.getExpiresAtMillis()
+                ? state
+                : state.withExpiry(expiresAtMillis)
+                        .withWriteInfo(
+                                state.getWriteInfo().withWriteTime(time.now().latestMicros()));
     }
 
     /** No expiry counts as later than any. */

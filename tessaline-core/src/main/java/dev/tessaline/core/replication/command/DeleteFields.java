@@ -29,7 +29,14 @@ public record DeleteFields(List<byte[]> names) implements KeyUpdate, Encodable {
         for (byte[] name : names) {
             deletedCount += hash.deleteField(name, time.getMillis()) ? 1 : 0;
         }
-        return HashChange.storeHash(state, hash, UpdateResult.ofNoChange(deletedCount), time);
+        UpdateResult result = HashChange.storeHash(state, hash, UpdateResult.ofNoChange(deletedCount), time);
+        KeyState newState = result.newState();
+        // A marker alone changes nothing that a restore could undo, so the key keeps the times by which that selects
+        // it.
+        return deletedCount > 0 || newState == null
+                ? result
+                : result.withState(
+                        newState.withWriteInfo(newState.getWriteInfo().withTimesOf(state.getWriteInfo())));
     }
 
     @Override
