@@ -7,6 +7,7 @@ import dev.tessaline.core.repair.pacing.Direction;
 import dev.tessaline.core.repair.pacing.Throttle;
 import dev.tessaline.core.repair.protocol.Priority;
 import dev.tessaline.core.repair.pull.PullContext;
+import dev.tessaline.core.repair.source.FingerprintSource;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
@@ -30,15 +31,18 @@ public final class BackupService {
     private final RestoreRun restoreRun;
     private final LastBackupTime lastBackupTime;
     private final List<KeyReplacer> replacers;
+    private final List<QuorumRecordReader> quorumReaders;
     private int nextReplacerIndex;
+    private int nextReaderIndex;
 
-    /** Takes one of {@code replacers} for each data loop. */
+    /** Takes one of {@code replacers} and of {@code quorumReaders} for each data loop. */
     public BackupService(
             RepairService repair,
             LocalProcess localProcess,
             DataPlaneBarrier barrier,
             MetadataStore metadata,
-            List<KeyReplacer> replacers) {
+            List<KeyReplacer> replacers,
+            List<QuorumRecordReader> quorumReaders) {
         this.context = repair.getPullContext();
         this.localProcess = localProcess;
         this.sharedRanges = repair.getSharedRanges();
@@ -48,6 +52,8 @@ public final class BackupService {
         this.restoreRun = new RestoreRun(metadata);
         this.lastBackupTime = new LastBackupTime(metadata, context.environment().metrics());
         this.replacers = replacers;
+        this.quorumReaders = quorumReaders;
+        new FingerprintSource(context, sendThrottle).registerHandlers();
     }
 
     /** Returns the ranges that this node can read for a backup, and must load in a restore. */
@@ -57,7 +63,9 @@ public final class BackupService {
 
     /** Returns a reader that the caller must close. */
     public RangeReader openReader(TokenRange range) {
-        return new RangeReader(context, localProcess.getNodeId(), sharedRanges, range);
+        nextReaderIndex = (nextReaderIndex + 1) % quorumReaders.size();
+        return new RangeReader(
+                context, localProcess.getNodeId(), sharedRanges, quorumReaders.get(nextReaderIndex), range);
     }
 
     public LastBackupTime getLastBackupTime() {

@@ -125,8 +125,11 @@ final class QuorumCatchUp implements RangePull.Listener {
 
     private boolean isValidVote(NodeId voter, ReplicaState state, ReplicaState otherState) {
         Member member = context.peers().cluster().getMember(voter);
-        return member != null
-                && state.voting()
+        return member != null && isValidVote(member, state, otherState);
+    }
+
+    static boolean isValidVote(Member member, ReplicaState state, ReplicaState otherState) {
+        return state.voting()
                 && !otherState
                         .descriptor()
                         .supersedesOrFences(member.rack(), state.descriptor().getEntry(member.rack()));

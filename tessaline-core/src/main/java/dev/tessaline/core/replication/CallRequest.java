@@ -35,6 +35,21 @@ final class CallRequest<T extends @Nullable Object> extends KeyRequest {
         return request;
     }
 
+    static KeyRequest createRecordRead(Key key, ClientCall<@Nullable VersionedValue> call) {
+        var request = new CallRequest<@Nullable VersionedValue>(key, call, ReadRecord::decodeResult);
+        request.prepareUpdate(ReadRecord.INSTANCE);
+        return request;
+    }
+
+    /** A forwarded batch neither returns the version of a record, nor tells the home that a task is repeated. */
+    @Override
+    boolean isForwardable() {
+        KeyUpdate update = getKind() == Kind.UPDATE ? getUpdate() : null;
+        return super.isForwardable()
+                && !(update instanceof ReadRecord)
+                && !(update instanceof JobUpdate job && job.isRepeated());
+    }
+
     void prepareReport(EventTimeWrite report) {
         prepareSetNewer(
                 report.eventTimeMillis(),

@@ -46,6 +46,11 @@ public interface KeyValueService {
         submit(CallRequest.createGet(key, call));
     }
 
+    /** Like {@link #get}, but also returns a permanent tombstone. The version identifies the value. Needs feature level 5. */
+    default void readRecord(Key key, ClientCall<@Nullable VersionedValue> call) {
+        submit(CallRequest.createRecordRead(key, call));
+    }
+
     default void set(Key key, byte[] value, Expiry expiry, ClientCall<WriteResult> call) {
         KeyRequest request = CallRequest.createWrite(key, call);
         request.prepareSet(expiry.millis(), expiry.relative());

@@ -18,6 +18,7 @@ import dev.tessaline.core.node.context.NodeMessages;
 import dev.tessaline.core.node.identity.CreationAttempt;
 import dev.tessaline.core.repair.protocol.ExportProtocol;
 import dev.tessaline.core.repair.protocol.FileProtocol;
+import dev.tessaline.core.repair.protocol.FingerprintProtocol;
 import dev.tessaline.core.repair.protocol.Priority;
 import dev.tessaline.core.repair.protocol.ThrottledRequest;
 import dev.tessaline.core.replication.ClientCall;
@@ -193,6 +194,9 @@ class MessageFuzzTest {
             // The stores are too small for a clone.
             sendRequest(FileProtocol.CREATE_SNAPSHOT.type(), new FileProtocol.SnapshotId(1));
             sendRequest(FileProtocol.DELETE_SNAPSHOT.type(), new FileProtocol.SnapshotId(1));
+            sendRequest(
+                    FingerprintProtocol.SCAN_FINGERPRINTS.type(),
+                    new ThrottledRequest<>(Priority.BACKGROUND, new FingerprintProtocol.Request(TokenRange.ALL, null)));
             // No export lasts long enough for this.
             sendRequest(ExportProtocol.RENEW_EXPORT.type(), new FileProtocol.SnapshotId(1));
             sendRequest(FileProtocol.VERIFY_FILE.type(), new StoreFile("table-0", 1, 1));

@@ -2,6 +2,7 @@ package dev.tessaline.core.node.context;
 
 import dev.tessaline.core.backup.BackupService;
 import dev.tessaline.core.backup.KeyReplacer;
+import dev.tessaline.core.backup.QuorumRecordReader;
 import dev.tessaline.core.healing.HealingContext;
 import dev.tessaline.core.healing.HealingService;
 import dev.tessaline.core.health.LocalHealth;
@@ -152,7 +153,15 @@ public final class NodeServices {
                         coordinators.get(index),
                         settings.replication().requestTimeout()))
                 .toList();
-        backup = new BackupService(repair, context.localProcess(), barrier, context.metadata(), replacers);
+        List<QuorumRecordReader> quorumReaders = IntStream.range(0, dataLoops.size())
+                .mapToObj(index -> new QuorumRecordReader(
+                        environment.loop(),
+                        dataLoops.get(index).environment(),
+                        coordinators.get(index),
+                        settings.replication().requestTimeout()))
+                .toList();
+        backup = new BackupService(
+                repair, context.localProcess(), barrier, context.metadata(), replacers, quorumReaders);
         healing = new HealingService(
                 new HealingContext(
                         settings.healing(),

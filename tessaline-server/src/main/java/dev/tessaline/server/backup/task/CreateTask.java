@@ -80,7 +80,7 @@ final class CreateTask {
                 chargeRecords(page.items());
             } else {
                 Page<RecordHeader> page = control.awaitResult(callback -> reader.scanHeaders(lastKey, callback));
-                readRecords(findChangedKeys(page), this::addRecords);
+                readRecords(findChangedHeaders(page), this::addRecords);
                 control.chargeBytes(BlockHashes.estimateScanBytes(page));
             }
         }
@@ -88,13 +88,10 @@ final class CreateTask {
     }
 
     /** The header of a restored report does not identify it, so its value is read first. */
-    private List<Key> findChangedKeys(Page<RecordHeader> page) throws IOException {
+    private List<RecordHeader> findChangedHeaders(Page<RecordHeader> page) throws IOException {
         Map<RecordHeader, Long> restoredFingerprints = new HashMap<>();
         readRecords(
-                page.items().stream()
-                        .filter(RecordHeader::isRestoredValue)
-                        .map(RecordHeader::key)
-                        .toList(),
+                page.items().stream().filter(RecordHeader::isRestoredValue).toList(),
                 records -> records.forEach(
                         record -> restoredFingerprints.put(record.getHeader(), PartWriter.computeFingerprint(record))));
         Function<RecordHeader, OptionalLong> fingerprintGetter = header -> {
@@ -104,9 +101,7 @@ final class CreateTask {
             Long fingerprint = restoredFingerprints.get(header);
             return fingerprint == null ? OptionalLong.empty() : OptionalLong.of(fingerprint);
         };
-        return control.runInBackground(() -> findChangedItems(page, header -> header, fingerprintGetter)).stream()
-                .map(RecordHeader::key)
-                .toList();
+        return control.runInBackground(() -> findChangedItems(page, header -> header, fingerprintGetter));
     }
 
     /**
@@ -139,10 +134,11 @@ final class CreateTask {
         return changedItems;
     }
 
-    private void readRecords(List<Key> keys, ConcurrentIo.Action<List<KeyedValue>> chunkHandler) throws IOException {
-        for (int readCount = 0; readCount < keys.size(); ) {
-            List<Key> remainingKeys = keys.subList(readCount, keys.size());
-            KeyLookup.Result result = control.awaitResult(callback -> reader.readRecords(remainingKeys, callback));
+    private void readRecords(List<RecordHeader> headers, ConcurrentIo.Action<List<KeyedValue>> chunkHandler)
+            throws IOException {
+        for (int readCount = 0; readCount < headers.size(); ) {
+            List<RecordHeader> remainingHeaders = headers.subList(readCount, headers.size());
+            KeyLookup.Result result = control.awaitResult(callback -> reader.readRecords(remainingHeaders, callback));
             control.runInBackground(() -> {
                 chunkHandler.run(result.records());
                 return Empty.INSTANCE;
