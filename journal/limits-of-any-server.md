@@ -98,8 +98,8 @@ A has then ended its own lease, and the other node waits for the right time, whi
 **Cost.** Six bytes and three readings of the time per batch of queries, which was not measured. A false alarm delays reads by one synced write.
 The first version failed a read if a second data loop ended the lease just after its renewal. `bench audit --scenario clock-jumps` logged that six times; a read now waits for the next probe too.
 
-**What remains.** Below level 5, a peer's query has no time, so A answers it until its own time is corrected, which takes a few seconds. A coordinator that was paused with A and then reads no peer's clock keeps the old time.
-So does the guard of a data loop that has handled no query since an earlier step back by the length of the pause.
+**What remains.** Below level 5, a peer's query has no time, so A answers it until its own time is corrected, which takes a few seconds.
+Two further gaps of 0.7.0 have been [closed](bugs/bug-stale-read-after-a-shared-pause.md).
 
 ## Two sets of nodes are each initialized
 

@@ -39,6 +39,11 @@ public interface ClusterClock {
         return getTime();
     }
 
+    /** Returns a number that changes whenever the time has stepped by over half of {@link #TOLERANCE}. */
+    default int getStepCount() {
+        return 0;
+    }
+
     /** Returns the time against which peers check theirs. It never sets their time, so it need not be right. */
     default long getAdvertisedTimeMillis() {
         return getTime().getLatestMillis();

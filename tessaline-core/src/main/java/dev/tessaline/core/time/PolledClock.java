@@ -8,6 +8,7 @@ import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,11 @@ abstract class PolledClock implements ClusterClock {
 
     /** Spans the offsets that peers have advertised since the last round started, if they differ from the local one. */
     private final AtomicReference<@Nullable TimeBounds> peerOffsets = new AtomicReference<>();
+
+    private final AtomicInteger stepCount = new AtomicInteger();
+
+    /** The estimated offset as of the last step. */
+    private long stepOffsetMicros;
 
     private Cancellable roundTimer = Cancellable.NONE;
     private volatile State state = new State(TimeEstimate.NONE, 0, null);
@@ -109,6 +115,11 @@ abstract class PolledClock implements ClusterClock {
         return TimeBounds.UNKNOWN;
     }
 
+    @Override
+    public int getStepCount() {
+        return stepCount.get();
+    }
+
     final void startRound() {
         roundTimer.cancel();
         runRound(peerOffsets.getAndSet(null));
@@ -119,6 +130,10 @@ abstract class PolledClock implements ClusterClock {
     final void publishEstimate(
             TimeEstimate estimate, long startMicros, long wallOffsetMicros, @Nullable TimeBounds checkedPeerOffsets) {
         if (estimate.bounds().isKnown()) {
+            if (Math.abs(estimate.bounds().latestMicros() - stepOffsetMicros) > TOLERANCE_MICROS / 2) {
+                stepOffsetMicros = estimate.bounds().latestMicros();
+                stepCount.incrementAndGet();
+            }
             state = new State(estimate, wallOffsetMicros, checkedPeerOffsets);
         } else if (!isLastRoundRecent(startMicros)) {
             return;

@@ -11,8 +11,13 @@ import dev.tessaline.core.store.Key;
 import dev.tessaline.simulator.client.Call;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.environment.NetworkRule;
+import dev.tessaline.simulator.environment.SimulatedHost;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,7 +28,9 @@ class DetachedVolumeScenarioTest {
     private final SimulatedCluster cluster = scenario.cluster;
     private final SimulatedNode pausedOwner = scenario.ownerA;
     private final SimulatedNode laggingOwner = scenario.ownerB;
+    private final List<SimulatedNode> pausedNodes = new ArrayList<>(List.of(pausedOwner));
     private boolean othersTellTheTime;
+    private Runnable beforePause = () -> {};
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -62,6 +69,37 @@ class DetachedVolumeScenarioTest {
         for (int attempt = 0; attempt < 5; attempt++) {
             scenario.assertKeyIsRefused(pausedOwner);
         }
+    }
+
+    @Test
+    void resumedProcessDoesNotAnswerACoordinatorThatWasPausedWithIt() {
+        SimulatedNode coordinator = scenario.getSuccessor(pausedOwner);
+        pausedNodes.add(coordinator);
+        Runnable resume = writeElsewhereDuringPause();
+        pausedNodes.forEach(this::dropDatagramsOf);
+        resume.run();
+
+        for (int attempt = 0; attempt < 5; attempt++) {
+            scenario.assertKeyIsRefused(coordinator);
+        }
+    }
+
+    /** The data loop handles no query between the two steps of its time, which cancel each other. */
+    @Test
+    void resumedProcessNoticesAPauseThatEqualsAnEarlierStepBack() {
+        Duration step = Duration.ofMinutes(2);
+        var pauseStartMillis = new AtomicLong();
+        beforePause = () -> {
+            cluster.getNodes().getAllNodes().forEach(node -> node.getHost().setClockSkew(step.negated()));
+            cluster.runFor(Duration.ofSeconds(10));
+            pauseStartMillis.set(cluster.getSimulation().getTrueTimeMillis());
+        };
+        Runnable resume = writeElsewhereDuringPause();
+        cluster.runFor(step.minusMillis(cluster.getSimulation().getTrueTimeMillis() - pauseStartMillis.get()));
+        resume.run();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        scenario.assertKeyIsRefused(laggingOwner);
     }
 
     /** The local reply precedes the correction of the time, and the peer's reply then agrees with that time. */
@@ -103,8 +141,12 @@ class DetachedVolumeScenarioTest {
         scenario.writeKey(pausedOwner);
         cluster.getLiveness().awaitReplicasConverged();
         scenario.assertReadable(laggingOwner, scenario.writeKeys(pausedOwner));
-        Runnable resume = pausedOwner.getHost().suspendWithWallClock();
-        NetworkRule pausedLink = cluster.partition(pausedOwner.getName());
+        beforePause.run();
+        List<Runnable> resumeActions = pausedNodes.stream()
+                .map(node -> node.getHost().suspendWithWallClock())
+                .toList();
+        NetworkRule pausedLink = scenario.network.partition(
+                pausedNodes.stream().map(SimulatedNode::getHost).toList());
         NetworkRule laggingLink = cluster.partition(laggingOwner.getName());
         pausedOwner.getDisk().detach();
         SimulatedNode successor =
@@ -118,13 +160,16 @@ class DetachedVolumeScenarioTest {
         scenario.writeKey(successor);
 
         successor.crash();
+        List<SimulatedHost> connectedHosts = Stream.concat(pausedNodes.stream(), Stream.of(laggingOwner))
+                .map(SimulatedNode::getHost)
+                .toList();
         scenario.network.drop(
-                packet -> !(packet.involvesHost(pausedOwner.getHost()) && packet.involvesHost(laggingOwner.getHost()))
+                packet -> !(connectedHosts.contains(packet.source()) && connectedHosts.contains(packet.destination()))
                         && !(othersTellTheTime && packet.requestType() == READ_CLOCKS_TYPE));
         return () -> {
             pausedLink.remove();
             laggingLink.remove();
-            resume.run();
+            resumeActions.forEach(Runnable::run);
         };
     }
 

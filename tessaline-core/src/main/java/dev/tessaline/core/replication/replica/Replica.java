@@ -47,7 +47,7 @@ public final class Replica implements LocalReplica {
         dispatcher.register(RequestKind.SCAN.getMessageType(), (sender, payload) -> {
             var scan = new ReplicaRequest(RequestKind.SCAN, new RecordBuffer());
             scan.decode(payload);
-            leaseGuard.checkTime(sender, TimedQuery.readTimeMillis(payload));
+            leaseGuard.checkQueryTime(sender, TimedQuery.readTimeMillis(payload));
             scans.serveScan(sender.getStamp().processId(), scan, new SingleReplySender(sender, context.clusterClock()));
         });
     }
@@ -82,7 +82,7 @@ public final class Replica implements LocalReplica {
             int sizeBytes = payload.getRemainingBytes();
             batch.decode(payload);
             if (batch.getKind() == RequestKind.QUERY) {
-                leaseGuard.checkTime(sender, TimedQuery.readTimeMillis(payload));
+                leaseGuard.checkQueryTime(sender, TimedQuery.readTimeMillis(payload));
             }
             var receiver = new BatchReplySender(sender, context.clusterClock(), replyBatch);
             if (batch.getKind() == RequestKind.STORE && sender.isProxy()) {

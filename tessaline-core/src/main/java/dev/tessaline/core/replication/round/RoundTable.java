@@ -282,7 +282,7 @@ public final class RoundTable {
 
     private Message addTime(Message query) {
         return isActive(FeatureLevel.LEVEL_5)
-                ? new TimedQuery(query, context.clusterClock().getAdvertisedTimeMillis())
+                ? new TimedQuery(query, localReplica.getLeaseGuard().getQueryTimeMillis())
                 : query;
     }
 
@@ -369,7 +369,7 @@ public final class RoundTable {
                 replyGroup = new Object();
                 var _ = outbox.updateTime();
                 if (reply.getTimeMillis() != ClusterClock.NO_PEER_TIME) {
-                    localReplica.getLeaseGuard().checkTime(node, reply.getTimeMillis());
+                    localReplica.getLeaseGuard().checkReplyTime(node, reply.getTimeMillis());
                 }
             }
             refused |= reply.getStatus() == ReplyStatus.STORAGE_FAILED
