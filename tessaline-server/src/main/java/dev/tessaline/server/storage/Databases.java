@@ -10,7 +10,9 @@ import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.DirectoryMarker;
 import dev.tessaline.server.storage.directory.DiskProof;
+import dev.tessaline.server.storage.directory.EpochFile;
 import dev.tessaline.server.storage.directory.LostRangesFile;
+import dev.tessaline.server.storage.directory.RecordIds;
 import dev.tessaline.server.storage.directory.ResourceScope;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import dev.tessaline.server.storage.records.OccupiedRanges;
@@ -140,7 +142,8 @@ record Databases(
         try (var resources = new ResourceScope()) {
             MetadataDatabase metadata = resources.add(MetadataDatabase.open(directory));
             LogEpochHistory.checkRecordsNotForeign(directory, metadata);
-            RecordDatabase records = resources.add(RecordDatabase.openResized(directory, settings));
+            RecordDatabase records = resources.add(RecordDatabase.openResized(
+                    directory, settings, EpochFile.read(directory).recordIds()));
             checkComplete(directory, marker, metadata, records);
             directory.checkNotReplaced();
             RangeSet salvagedRanges =
@@ -173,7 +176,7 @@ record Databases(
         directory.prepareSubdirectories(directory.getMetadataDirectory());
         try (var resources = new ResourceScope()) {
             MetadataDatabase metadata = resources.add(salvageMetadata(directory));
-            RecordDatabase records = resources.add(RecordDatabase.openResized(directory, settings));
+            RecordDatabase records = resources.add(RecordDatabase.openResized(directory, settings, RecordIds.UNKNOWN));
             directory.checkNotReplaced();
             RangeSet salvagedRanges = OccupiedRanges.findRanges(records);
             LogEpochHistory epochs =

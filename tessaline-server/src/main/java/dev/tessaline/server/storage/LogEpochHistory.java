@@ -64,7 +64,8 @@ record LogEpochHistory(
         List<Long> epochIds = new ArrayList<>(stored == null ? List.of() : stored.getEpochIds());
         epochIds.add(history.epochId);
         OptionalLong clusterId = keepsLabel ? EpochFile.read(directory).clusterId() : OptionalLong.empty();
-        new EpochFile(directoryId, records.getPosition(), epochIds, clusterId).write(directory);
+        new EpochFile(directoryId, records.getPosition(), epochIds, clusterId, records.assignIds(directory))
+                .write(directory);
         var batch = new MetadataBatch();
         batch.put(METADATA_KEY, history);
         proof.beginEpoch(lastEnd, metadata.getPosition(), history.epochId);

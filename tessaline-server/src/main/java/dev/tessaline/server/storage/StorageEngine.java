@@ -79,7 +79,7 @@ public final class StorageEngine implements Closeable {
         this.lease = lease;
         this.databases = databases;
         unacknowledgedCondition = databases.condition();
-        epochFile = new EpochFileKeeper(directory);
+        epochFile = new EpochFileKeeper(directory, databases.records());
         label = new ClusterLabel(epochFile.getContents().clusterId(), this::writeClusterId);
         var health = new StorageHealth(directory, lease, onCorruption, cause -> {
             databases.abandon();

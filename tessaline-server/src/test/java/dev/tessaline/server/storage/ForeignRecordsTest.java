@@ -3,6 +3,8 @@ package dev.tessaline.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.MetadataBatch;
@@ -12,6 +14,7 @@ import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
@@ -76,6 +79,53 @@ class ForeignRecordsTest {
         swapPart("records");
 
         assertRecordsAreSalvaged();
+    }
+
+    @Test
+    void distrustsButKeepsALogOfAnotherHistory() throws IOException {
+        writeBoundRecords(data, FEW_RECORDS);
+        writeBoundRecords(other, MANY_RECORDS);
+
+        swapPart("records/ring.log");
+
+        assertRecordsAreSalvaged();
+    }
+
+    @Test
+    void distrustsTablesOfAnotherHistory() throws IOException {
+        for (Path path : List.of(data, other)) {
+            writeBoundRecords(path, List.of());
+            try (var store = new TestStore(path)) {
+                store.loadRecords(
+                        TokenRange.ALL,
+                        (path.equals(data) ? FEW_RECORDS : MANY_RECORDS)
+                                .stream()
+                                        .sorted(Comparator.comparing(KeyedValue::key))
+                                        .toList());
+            }
+        }
+
+        swapPart("records/tables");
+
+        assertRecordsAreSalvaged();
+    }
+
+    @Test
+    void bindsTheRecordsWithoutARestartOnceTheLevelAllowsIt() throws Exception {
+        Path file = data.resolve("records/EPOCHS");
+        try (var store = new TestStore(data)) {
+            assertThat(file).content().doesNotContain("records");
+
+            store.activateLevel(FeatureLevel.LEVEL_6);
+
+            for (int attempt = 0; attempt < 600 && !Files.readString(file).contains("records"); attempt++) {
+                Thread.sleep(50);
+            }
+            assertThat(file).content().contains("records");
+            store.writeAll(FEW_RECORDS);
+        }
+
+        assertIntact(data, FEW_RECORDS);
     }
 
     @Test
@@ -209,6 +259,13 @@ class ForeignRecordsTest {
         assertIntact(data, FEW_RECORDS);
     }
 
+    private static void writeBoundRecords(Path path, List<KeyedValue> records) throws IOException {
+        try (var store = new TestStore(path)) {
+            store.activateLevel(FeatureLevel.LEVEL_6);
+        }
+        writeRecords(path, records);
+    }
+
     private static void writeRecords(Path path, List<KeyedValue> records) throws IOException {
         try (var store = new TestStore(path)) {
             store.engine.getInspection().acknowledge().run();
@@ -230,7 +287,7 @@ class ForeignRecordsTest {
     }
 
     private void swapPart(String name) throws IOException {
-        Path temporaryPath = Files.move(data.resolve(name), directory.resolve(name));
+        Path temporaryPath = Files.move(data.resolve(name), directory.resolve("swapped"));
         Files.move(other.resolve(name), data.resolve(name));
         Files.move(temporaryPath, other.resolve(name));
     }

@@ -8,6 +8,7 @@ import dev.tessaline.core.store.Page;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.DiskSpace;
+import dev.tessaline.server.storage.directory.RecordIds;
 import dev.tessaline.server.storage.directory.ResourceScope;
 import dev.tessaline.server.storage.format.ColdFamily;
 import dev.tessaline.server.storage.format.LogChange;
@@ -17,6 +18,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +76,7 @@ public final class ColdStore implements Closeable {
     private long requiredLogPosition;
     private long loadCount;
     private volatile long durableLoadCount;
+    private volatile long id = RecordIds.UNKNOWN_ID;
 
     /** The range erasures before this log position are durable here, and must not be applied again. */
     private long erasurePosition;
@@ -167,6 +170,7 @@ public final class ColdStore implements Closeable {
         CheckpointRow fields = CheckpointRow.decode(row);
         erasurePosition = fields.erasurePosition();
         requiredLogPosition = fields.requiredLogPosition();
+        id = fields.tablesId();
         loadCount = fields.loadCount();
         durableLoadCount = loadCount;
         uncompactedRanges.set(fields.uncompactedRanges());
@@ -175,6 +179,19 @@ public final class ColdStore implements Closeable {
                 fields.hasReportHistory(),
                 !scan(ScanKind.PROMISE_KEYS, RangeSet.ALL, null, 0).complete());
         return fields.checkpoint();
+    }
+
+    /** See {@link RecordIds#tablesId}. */
+    public long getId() {
+        return id;
+    }
+
+    /** Chooses an id unless there is one, and returns it. Later writes store it. For one thread at a time. */
+    public long assignId() {
+        if (id == RecordIds.UNKNOWN_ID) {
+            id = new SecureRandom().nextLong();
+        }
+        return id;
     }
 
     public long getRequiredLogPosition() {
@@ -305,7 +322,8 @@ public final class ColdStore implements Closeable {
                                 versions.hasReportHistory(),
                                 requiredLogPosition,
                                 loadCount,
-                                getUncompactedRanges())
+                                getUncompactedRanges(),
+                                id)
                         .encode();
                 batch.put(ColdFamily.CHECKPOINT.getHandle(families), CHECKPOINT_KEY, row);
                 unflushedBytes += batch.getDataSize();
@@ -442,6 +460,7 @@ public final class ColdStore implements Closeable {
      */
     public void replaceWith(ColdStore clone, Closeable cloneCloser, long checkpoint) throws IOException {
         versions.addVersions(clone.versions);
+        clone.id = id;
         clone.erasurePosition = erasurePosition;
         clone.requiredLogPosition = requiredLogPosition;
         clone.loadCount = ++loadCount;

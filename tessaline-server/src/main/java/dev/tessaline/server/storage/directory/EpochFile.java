@@ -17,17 +17,20 @@ import java.util.stream.Stream;
 /**
  * A file among the records that names their recent openings. It binds them to the metadata, which may be on another volume.
  * Each number is one line of 16 hexadecimal digits. From feature level 5, a last line may hold "cluster " and the cluster's id.
+ * From level 6, a line holds "records " and the two {@link RecordIds}.
  *
  * @param directoryId a random number that the data directory keeps through rebuilds
  * @param startPosition the position of the records at the last opening
  * @param epochIds oldest first; empty if the file is missing or has no valid id
  * @param clusterId see {@link ClusterLabel}
  */
-public record EpochFile(long directoryId, long startPosition, List<Long> epochIds, OptionalLong clusterId) {
+public record EpochFile(
+        long directoryId, long startPosition, List<Long> epochIds, OptionalLong clusterId, RecordIds recordIds) {
     static final String NAME = "EPOCHS";
 
     private static final Pattern LINE_PATTERN = Pattern.compile("[0-9a-f]{16}");
     private static final Pattern CLUSTER_PATTERN = Pattern.compile("cluster ([0-9a-f]{16})");
+    private static final Pattern RECORDS_PATTERN = Pattern.compile("records ([0-9a-f]{16}) ([0-9a-f]{16})");
 
     public static Path getPath(DataDirectory directory) {
         return directory.getRecordsDirectory().resolve(NAME);
@@ -43,23 +46,38 @@ public record EpochFile(long directoryId, long startPosition, List<Long> epochId
                 .filter(Matcher::matches)
                 .mapToLong(match -> HexFormat.fromHexDigitsToLong(match.group(1)))
                 .findFirst();
+        RecordIds recordIds = lines.stream()
+                .map(RECORDS_PATTERN::matcher)
+                .filter(Matcher::matches)
+                .map(match -> new RecordIds(
+                        HexFormat.fromHexDigitsToLong(match.group(1)), HexFormat.fromHexDigitsToLong(match.group(2))))
+                .findFirst()
+                .orElse(RecordIds.UNKNOWN);
         List<Long> numbers = lines.stream()
                 .filter(LINE_PATTERN.asMatchPredicate())
                 .map(HexFormat::fromHexDigitsToLong)
                 .toList();
         return numbers.size() < 2
-                ? new EpochFile(0, 0, List.of(), clusterId)
-                : new EpochFile(numbers.get(0), numbers.get(1), numbers.subList(2, numbers.size()), clusterId);
+                ? new EpochFile(0, 0, List.of(), clusterId, recordIds)
+                : new EpochFile(
+                        numbers.get(0), numbers.get(1), numbers.subList(2, numbers.size()), clusterId, recordIds);
     }
 
     public EpochFile withClusterId(long newClusterId) {
-        return new EpochFile(directoryId, startPosition, epochIds, OptionalLong.of(newClusterId));
+        return new EpochFile(directoryId, startPosition, epochIds, OptionalLong.of(newClusterId), recordIds);
+    }
+
+    public EpochFile withRecordIds(RecordIds newRecordIds) {
+        return new EpochFile(directoryId, startPosition, epochIds, clusterId, newRecordIds);
     }
 
     public void write(DataDirectory directory) throws IOException {
         String text = Stream.concat(Stream.of(directoryId, startPosition), epochIds.stream())
                 .map(number -> HexFormat.of().toHexDigits(number) + "\n")
                 .collect(Collectors.joining());
+        if (!recordIds.equals(RecordIds.UNKNOWN)) {
+            text += "records %016x %016x\n".formatted(recordIds.logSalt(), recordIds.tablesId());
+        }
         if (clusterId.isPresent()) {
             text += "cluster %016x\n".formatted(clusterId.getAsLong());
         }

@@ -14,6 +14,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,7 @@ public final class RingLog implements Closeable {
 
     private final Arena arena = Arena.ofShared();
     private final LogFile file;
+    private final boolean emptyAtOpening;
 
     /** The blocks of one write: the earlier bytes of its first block, the frame, and zeros. */
     private final MemorySegment frameBuffer;
@@ -68,9 +70,10 @@ public final class RingLog implements Closeable {
             file = resources.add(new LogFile(path));
             frameBuffer = NativeMemory.allocate(OVERHANG_BYTES + LogFile.GROWTH_BYTES, arena);
             try (var scanner = new FileScanner(file)) {
-                layout = RingLayout.read(scanner, file.getSizeBytes(), head)
-                        .orElseGet(() ->
-                                RingLayout.create(head, new SecureRandom().nextLong(), computeCapacity(usableBytes)));
+                Optional<RingLayout> storedLayout = RingLayout.read(scanner, file.getSizeBytes(), head);
+                emptyAtOpening = storedLayout.isEmpty();
+                layout = storedLayout.orElseGet(
+                        () -> RingLayout.create(head, new SecureRandom().nextLong(), computeCapacity(usableBytes)));
             }
             resources.release();
         }
@@ -130,6 +133,16 @@ public final class RingLog implements Closeable {
 
     public long getOffset(long position) {
         return layout.getOffset(position);
+    }
+
+    /** See {@link FrameHeader#salt}. For any thread. */
+    public long getSalt() {
+        return layout.salt();
+    }
+
+    /** Returns whether the opening found no frame, and so chose a new salt. */
+    public boolean wasEmptyAtOpening() {
+        return emptyAtOpening;
     }
 
     public long getHead() {

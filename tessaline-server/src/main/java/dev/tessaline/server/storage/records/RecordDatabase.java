@@ -1,5 +1,6 @@
 package dev.tessaline.server.storage.records;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
@@ -13,6 +14,7 @@ import dev.tessaline.server.storage.cold.ScanKind;
 import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.DiskFullException;
+import dev.tessaline.server.storage.directory.RecordIds;
 import dev.tessaline.server.storage.directory.ResourceScope;
 import dev.tessaline.server.storage.hot.HotStore;
 import dev.tessaline.server.storage.log.LogReader;
@@ -37,17 +39,18 @@ public record RecordDatabase(HotStore hot, ColdStore cold, StorageSettings setti
     public static RecordDatabase open(DataDirectory directory, StorageSettings settings) throws IOException {
         RecordDatabase records = null;
         for (long poolBytes = settings.getPoolBytes(); records == null; poolBytes *= 2) {
-            records = tryOpen(directory, settings, poolBytes);
+            records = tryOpen(directory, settings, poolBytes, RecordIds.UNKNOWN);
         }
         return records;
     }
 
     /**
      * Opens the records within the memory setting. A log that does not suit it is first emptied into the cold store. On a full
-     * disk it keeps its size instead, if its headers fit.
+     * disk it keeps its size instead, if its headers fit. It changes nothing unless the log and the tables have {@code expectedIds}.
      */
-    public static RecordDatabase openResized(DataDirectory directory, StorageSettings settings) throws IOException {
-        RecordDatabase records = tryOpen(directory, settings, settings.getPoolBytes());
+    public static RecordDatabase openResized(DataDirectory directory, StorageSettings settings, RecordIds expectedIds)
+            throws IOException {
+        RecordDatabase records = tryOpen(directory, settings, settings.getPoolBytes(), expectedIds);
         if (records == null) {
             LOGGER.info("The keys of {} exceed the memory, so they are moved to the tables", directory.getLogFile());
             LogDrain.emptyLog(directory, settings);
@@ -72,12 +75,13 @@ public record RecordDatabase(HotStore hot, ColdStore cold, StorageSettings setti
     }
 
     /** Returns null if the headers of the log do not fit in {@code poolBytes}. */
-    private static @Nullable RecordDatabase tryOpen(DataDirectory directory, StorageSettings settings, long poolBytes)
+    private static @Nullable RecordDatabase tryOpen(
+            DataDirectory directory, StorageSettings settings, long poolBytes, RecordIds expectedIds)
             throws IOException {
         directory.prepareSubdirectories(directory.getRecordsDirectory(), directory.getTablesDirectory());
         try (var resources = new ResourceScope()) {
             ColdStore cold = resources.add(new ColdStore(directory, settings));
-            HotStore hot = tryOpenLog(directory, cold.loadCheckpoint(), settings, poolBytes);
+            HotStore hot = tryOpenLog(directory, cold, settings, poolBytes, expectedIds);
             if (hot == null) {
                 return null;
             }
@@ -85,6 +89,13 @@ public record RecordDatabase(HotStore hot, ColdStore cold, StorageSettings setti
             resources.release();
             return new RecordDatabase(hot, cold, settings);
         }
+    }
+
+    /** Returns the ids that the log and the tables have from now on. They are unknown while the format lacks them. */
+    public RecordIds assignIds(DataDirectory directory) {
+        return directory.hasFormat(FeatureLevel.LEVEL_6)
+                ? new RecordIds(hot.getLog().getSalt(), cold.assignId())
+                : RecordIds.UNKNOWN;
     }
 
     public long getPosition() {
@@ -249,9 +260,13 @@ public record RecordDatabase(HotStore hot, ColdStore cold, StorageSettings setti
 
     /** Returns null if the headers of the log do not fit in {@code poolBytes}. */
     private static @Nullable HotStore tryOpenLog(
-            DataDirectory directory, long head, StorageSettings settings, long poolBytes) throws IOException {
+            DataDirectory directory, ColdStore cold, StorageSettings settings, long poolBytes, RecordIds expectedIds)
+            throws IOException {
         try (var resources = new ResourceScope()) {
-            RingLog log = resources.add(openLog(directory, head, settings));
+            RingLog log = resources.add(openLog(directory, cold.loadCheckpoint(), settings));
+            expectedIds.checkMatch(
+                    new RecordIds(log.wasEmptyAtOpening() ? RecordIds.UNKNOWN_ID : log.getSalt(), cold.getId()),
+                    directory);
             var hot = new HotStore(log, resources.add(new PagePool(poolBytes)), settings);
             // In a virtual machine, the page faults take as long as the rest of the replay.
             long residentBytes = Math.min(poolBytes, Files.size(directory.getLogFile()));
