@@ -100,7 +100,7 @@ final class ProxyFleet implements AutoCloseable {
         NettyEventLoop dataLoop = loops.getDataLoops().getFirst();
         roundCounts.add(new AtomicInteger());
         var proxy = new Proxy(
-                new ProxySettings("p" + index, null, () -> seeds, REQUEST_TIMEOUT),
+                new ProxySettings("p" + index, null, null, () -> seeds, List::of, REQUEST_TIMEOUT),
                 process,
                 createLoop(loops.getControlLoop(), network.getControlEndpoint(), random),
                 List.of(createLoop(dataLoop, network.getDataEndpoint(0), random)),
@@ -130,6 +130,11 @@ final class ProxyFleet implements AutoCloseable {
         @Override
         public void onStart(List<Coordinator> coordinators) {
             loop.execute(() -> runRound(coordinators.getFirst()));
+        }
+
+        @Override
+        public void onClusterReplaced(String message) {
+            throw new AssertionError(message);
         }
 
         @Override

@@ -71,6 +71,7 @@ public final class Node {
         services.getProxies()
                 .setSource(new ProxyService.Source(
                         () -> lifecycle.isStarted() ? lifecycle.getCluster() : null,
+                        () -> lifecycle.getClusterName().text(),
                         settings.protocol().replication().maxEventTimeLead(),
                         healthMonitor::getClusterKeyCount));
     }

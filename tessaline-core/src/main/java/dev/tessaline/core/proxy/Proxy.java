@@ -31,10 +31,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A coordinator that is no member and stores nothing, without I/O: the server and the simulator both run this class. It
- * follows the members and the time of the first cluster that answers, and then runs one {@link Coordinator} per data
+ * follows the members and the time of the cluster of its seeds, and then runs one {@link Coordinator} per data
  * loop. Confined to the control loop, unless a method says otherwise.
  */
 public final class Proxy {
+    /** How long no member must have answered before another cluster with the same name counts as the successor. */
+    private static final Duration REPLACEMENT_DELAY = Duration.ofSeconds(10);
+
     private final ProxySettings settings;
     private final LocalProcess localProcess;
     private final Environment environment;
@@ -44,10 +47,15 @@ public final class Proxy {
     private final LocalHealth health;
     private final RequestHealth requestHealth = new RequestHealth();
     private final ProxyView view = new ProxyView();
+    private final ClusterSelector selector;
     private final ViewFollower follower;
     private final FollowerClock clock;
     private volatile @Nullable ClusterDescription cluster;
     private String startProblem = "no member of a cluster has answered yet; check --seeds and the proxy secret";
+    /** The last address at which another cluster has answered, since the last answer of a member. */
+    private @Nullable NodeAddress foreignSource;
+
+    private long lastViewNanos;
     private boolean connecting;
     private boolean serving;
 
@@ -61,6 +69,9 @@ public final class Proxy {
 
         /** The settings do not fit the cluster, so the process must end. */
         void onRejection(String message);
+
+        /** The cluster has been created anew, so a new proxy must replace this one, whose state belongs to the former. */
+        void onClusterReplaced(String message);
 
         /** Counts the requests per key for {@code duration}, and passes the encoded rates to {@code onRates} on the control loop. */
         void measureKeyRates(Duration duration, Consumer<byte[]> onRates);
@@ -76,7 +87,8 @@ public final class Proxy {
         this.listener = listener;
         this.health = new LocalHealth(settings.name());
         this.rpc = new Rpc(environment, control.transport, control.dispatcher);
-        this.follower = new ViewFollower(environment, rpc, view, settings.seeds(), new ViewListener());
+        this.selector = new ClusterSelector(settings);
+        this.follower = new ViewFollower(environment, rpc, view, settings.seeds(), selector, new ViewListener());
         this.clock = new FollowerClock(environment, rpc, view);
     }
 
@@ -90,7 +102,11 @@ public final class Proxy {
             return Optional.of(startProblem);
         }
         if (follower.isDisconnected()) {
-            return Optional.of("no member answers");
+            return Optional.of(
+                    foreignSource == null
+                            ? "no member answers"
+                            : "no member answers, and %s belongs to another cluster; if that replaces the former one, restart this proxy"
+                                    .formatted(foreignSource));
         }
         long upRackCount = view.getMembers().stream()
                 .filter(view::isUpReplica)
@@ -134,7 +150,8 @@ public final class Proxy {
         serving = true;
         ReplicationSettings replication = ReplicationSettings.DEFAULT
                 .withRequestTimeout(settings.requestTimeout())
-                .withMaxEventTimeLead(Objects.requireNonNull(cluster).maxEventTimeLead());
+                .withMaxEventTimeLeadSource(
+                        () -> Objects.requireNonNull(cluster).maxEventTimeLead());
         environment.log().info("serving cluster %016x".formatted(localProcess.getClusterId()));
         listener.onStart(dataLoops.stream()
                 .map(loop -> createCoordinator(replication, loop))
@@ -153,6 +170,11 @@ public final class Proxy {
     }
 
     private final class ViewListener implements ViewFollower.Listener {
+        private static final Duration WARNING_INTERVAL = Duration.ofSeconds(30);
+
+        private boolean hasWarned;
+        private long lastWarningNanos;
+
         @Override
         public ProxyReport createReport() {
             return new ProxyReport(
@@ -164,10 +186,20 @@ public final class Proxy {
         }
 
         @Override
-        public boolean acceptCluster(ViewReply reply) {
+        public boolean acceptCluster(NodeAddress source, ViewReply reply) {
             ClusterIdentity identity = reply.cluster().identity();
             if (cluster != null) {
-                return identity.clusterId() == localProcess.getClusterId();
+                boolean isMember = identity.clusterId() == localProcess.getClusterId();
+                foreignSource = isMember ? null : source;
+                if (!isMember && isSuccessor(reply)) {
+                    listener.onClusterReplaced(
+                            "no member of cluster %016x answers, and the seeds belong to cluster %016x, which has the same name"
+                                    .formatted(localProcess.getClusterId(), identity.clusterId()));
+                }
+                return isMember;
+            }
+            if (!isIntendedCluster(source, reply)) {
+                return false;
             }
             if (reply.cluster().featureLevelNumber() < FeatureLevel.OLDEST_FOR_PROXIES.getNumber()) {
                 startProblem =
@@ -189,8 +221,51 @@ public final class Proxy {
             return true;
         }
 
+        /** Below feature level 6 a cluster does not send its name, so the seeds decide. */
+        private boolean isIntendedCluster(NodeAddress source, ViewReply reply) {
+            String actualName = reply.cluster().clusterName();
+            if (settings.clusterName() != null && actualName != null) {
+                if (!actualName.equals(settings.clusterName())) {
+                    reportStartProblem(
+                            "--cluster-name is '%s', but the cluster of %s has the name '%s'; correct --cluster-name or --seeds"
+                                    .formatted(settings.clusterName(), source, actualName));
+                    return false;
+                }
+                return true;
+            }
+            boolean confirmed = selector.isConfirmed(reply);
+            if (!confirmed && selector.hasPolledAllSeeds()) {
+                reportStartProblem(
+                        "most seeds must belong to one cluster, but %s; correct --seeds, or set --cluster-name"
+                                .formatted(selector.describeAnswers()));
+            }
+            return confirmed;
+        }
+
+        private void reportStartProblem(String problem) {
+            long nowNanos = environment.clock().getTimeNanos();
+            if (!hasWarned || nowNanos - lastWarningNanos >= WARNING_INTERVAL.toNanos()) {
+                hasWarned = true;
+                lastWarningNanos = nowNanos;
+                environment.log().warn(problem);
+            }
+            startProblem = problem;
+        }
+
+        private boolean isSuccessor(ViewReply reply) {
+            String name = settings.clusterName() != null
+                    ? settings.clusterName()
+                    : Objects.requireNonNull(cluster).clusterName();
+            return follower.isDisconnected()
+                    && environment.clock().getTimeNanos() - lastViewNanos >= REPLACEMENT_DELAY.toNanos()
+                    && name != null
+                    && name.equals(reply.cluster().clusterName())
+                    && selector.isConfirmed(reply);
+        }
+
         @Override
         public void onViewUpdated(NodeAddress source, ViewReply reply) {
+            lastViewNanos = environment.clock().getTimeNanos();
             boolean first = cluster == null;
             cluster = reply.cluster();
             int levelNumber = reply.cluster().featureLevelNumber();

@@ -1,5 +1,6 @@
 package dev.tessaline.core.proxy;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.RpcMethod;
 import dev.tessaline.core.replication.EventTimeWrite;
@@ -18,9 +19,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** The calls between proxies and nodes. Their formats are the same at every feature level. */
+/** The calls between proxies and nodes. Their formats depend on no frame's feature level. */
 public final class ProxyMessages {
     /** A long poll: the node answers once its view differs from the proxy's, or after {@link #MAX_POLL_DURATION}. */
     static final RpcMethod<ViewRequest, ViewReply> GET_VIEW =
@@ -101,16 +104,38 @@ public final class ProxyMessages {
         }
     }
 
-    /** What a proxy adopts from its cluster, besides the members. */
+    /**
+     * What a proxy adopts from its cluster, besides the members.
+     *
+     * @param clusterName empty if the cluster has none. It is sent from feature level 6, and is null below.
+     */
     record ClusterDescription(
-            ClusterIdentity identity, int featureLevelNumber, Duration maxEventTimeLead, long keyCount)
+            ClusterIdentity identity,
+            int featureLevelNumber,
+            Duration maxEventTimeLead,
+            long keyCount,
+            @Nullable String clusterName)
             implements Encodable {
+        ClusterDescription {
+            clusterName = hasName(featureLevelNumber) ? Objects.requireNonNull(clusterName) : null;
+            if (clusterName != null && !clusterName.isEmpty()) {
+                Member.checkName("clusterName", clusterName);
+            }
+        }
+
+        private static boolean hasName(int featureLevelNumber) {
+            return featureLevelNumber >= FeatureLevel.LEVEL_6.getNumber();
+        }
+
         static ClusterDescription decode(WireReader reader) {
+            ClusterIdentity identity = ClusterIdentity.decode(reader);
+            int featureLevelNumber = reader.readByte();
             return new ClusterDescription(
-                    ClusterIdentity.decode(reader),
-                    reader.readByte(),
+                    identity,
+                    featureLevelNumber,
                     Duration.ofMillis(Math.clamp(reader.readVarLong(), 0, EventTimeWrite.MAX_EVENT_TIME_MILLIS)),
-                    reader.readVarLong());
+                    reader.readVarLong(),
+                    hasName(featureLevelNumber) ? reader.readString() : null);
         }
 
         @Override
@@ -119,6 +144,9 @@ public final class ProxyMessages {
             writer.writeByte(featureLevelNumber);
             writer.writeVarLong(maxEventTimeLead.toMillis());
             writer.writeVarLong(keyCount);
+            if (clusterName != null) {
+                writer.writeString(clusterName);
+            }
         }
     }
 

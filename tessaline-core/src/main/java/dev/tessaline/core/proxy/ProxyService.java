@@ -3,6 +3,7 @@ package dev.tessaline.core.proxy;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tessaline.core.liveness.MembershipService;
 import dev.tessaline.core.messaging.LocalProcess;
+import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.messaging.Sender;
 import dev.tessaline.core.proxy.ProxyMessages.ClusterDescription;
@@ -52,7 +53,7 @@ public final class ProxyService {
 
     private final Map<Long, Follower> followers = new LinkedHashMap<>();
     private final Map<Long, PendingMeasurement> measurements = new HashMap<>();
-    private Source source = new Source(() -> null, Duration.ZERO, () -> 0);
+    private Source source = new Source(() -> null, () -> "", Duration.ZERO, () -> 0);
     private long nextMeasurementId;
     private List<Member> members = List.of();
     private long memberDigest;
@@ -66,7 +67,10 @@ public final class ProxyService {
      * @param cluster supplies null until the node has started as a member
      */
     public record Source(
-            Supplier<@Nullable ClusterIdentity> cluster, Duration maxEventTimeLead, LongSupplier keyCount) {}
+            Supplier<@Nullable ClusterIdentity> cluster,
+            Supplier<String> clusterName,
+            Duration maxEventTimeLead,
+            LongSupplier keyCount) {}
 
     /** A proxy's last poll. */
     private static final class Follower {
@@ -173,7 +177,10 @@ public final class ProxyService {
         }
         var follower = new Follower(request, environment.clock().getTimeNanos(), reply);
         long processId = sender.getStamp().processId();
-        boolean remembered = followers.size() < MAX_FOLLOWER_COUNT || followers.containsKey(processId);
+        long clusterId = sender.getStamp().clusterId();
+        // A proxy of another cluster only learns that this is not its own. It must not hold back the feature level.
+        boolean remembered = (clusterId == localProcess.getClusterId() || clusterId == ProcessStamp.NO_CLUSTER)
+                && (followers.size() < MAX_FOLLOWER_COUNT || followers.containsKey(processId));
         Follower previous = remembered ? followers.put(processId, follower) : null;
         if (previous != null) {
             follower.unsentMeasurements.addAll(previous.unsentMeasurements);
@@ -219,7 +226,8 @@ public final class ProxyService {
                 Objects.requireNonNull(source.cluster.get()),
                 localProcess.getFeatureLevel().getNumber(),
                 source.maxEventTimeLead,
-                source.keyCount.getAsLong());
+                source.keyCount.getAsLong(),
+                source.clusterName.get());
         reply.accept(new ViewReply(
                 description,
                 memberDigest,

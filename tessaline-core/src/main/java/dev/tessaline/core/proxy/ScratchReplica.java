@@ -159,7 +159,8 @@ public final class ScratchReplica {
                         clusterId, members.stream().map(Member::name).toList()),
                 process.getFeatureLevel().getNumber(),
                 ReplicationSettings.DEFAULT.maxEventTimeLead(),
-                0);
+                0,
+                "");
         return new ViewReply(description, 1, members, 1, new Liveness(false, downIds, slotReports), List.of());
     }
 

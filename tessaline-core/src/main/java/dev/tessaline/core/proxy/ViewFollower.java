@@ -36,6 +36,7 @@ final class ViewFollower {
     private final Rpc rpc;
     private final ProxyView view;
     private final Supplier<List<NodeAddress>> seeds;
+    private final ClusterSelector selector;
     private final Listener listener;
     private long memberDigest;
     private long livenessDigest;
@@ -48,17 +49,23 @@ final class ViewFollower {
         ProxyReport createReport();
 
         /** Returns whether {@code reply} may be applied to the view. It precedes {@link #onViewUpdated}. */
-        boolean acceptCluster(ViewReply reply);
+        boolean acceptCluster(NodeAddress source, ViewReply reply);
 
         void onViewUpdated(NodeAddress source, ViewReply reply);
     }
 
     ViewFollower(
-            Environment environment, Rpc rpc, ProxyView view, Supplier<List<NodeAddress>> seeds, Listener listener) {
+            Environment environment,
+            Rpc rpc,
+            ProxyView view,
+            Supplier<List<NodeAddress>> seeds,
+            ClusterSelector selector,
+            Listener listener) {
         this.environment = environment;
         this.rpc = rpc;
         this.view = view;
         this.seeds = seeds;
+        this.selector = selector;
         this.listener = listener;
         this.seedIndex = environment.random().nextInt();
     }
@@ -103,10 +110,19 @@ final class ViewFollower {
     }
 
     private void handleReply(NodeAddress source, boolean seed, NodeId sourceId, ViewReply reply) {
-        if (!listener.acceptCluster(reply)) {
-            environment.loop().schedule(ProxyMessages.MAX_POLL_DURATION, () -> changeSource(source));
+        selector.recordAnswer(source, reply.cluster().identity().clusterId());
+        if (!listener.acceptCluster(source, reply)) {
+            // Before the first view, an answer of any cluster shows that the timeout suffices.
+            failureCount = view.getMembers().isEmpty() ? 0 : failureCount + 1;
+            livenessDigest = 0;
+            environment
+                    .loop()
+                    .schedule(
+                            selector.hasPolledAllSeeds() ? ProxyMessages.MAX_POLL_DURATION : MIN_POLL_INTERVAL,
+                            () -> changeSource(source));
             return;
         }
+        selector.clearAnswers();
         failureCount = 0;
         memberDigest = reply.memberDigest();
         livenessDigest = reply.livenessDigest();
@@ -133,6 +149,7 @@ final class ViewFollower {
     }
 
     private void handleFailure(NodeAddress source) {
+        selector.recordSilence(source);
         if (++failureCount % FAILURES_PER_WARNING == 0) {
             environment
                     .log()

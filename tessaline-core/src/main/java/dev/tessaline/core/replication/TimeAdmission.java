@@ -26,7 +26,7 @@ final class TimeAdmission {
 
     private final ClusterClock clock;
     private final EventLoop loop;
-    private final long maxLeadMillis;
+    private final ReplicationSettings settings;
 
     private final Metrics.Counter refusedReports;
     private @Nullable Object lastReplyGroup;
@@ -36,7 +36,7 @@ final class TimeAdmission {
     TimeAdmission(ClusterClock clock, Environment environment, ReplicationSettings settings) {
         this.clock = clock;
         this.loop = environment.loop();
-        this.maxLeadMillis = settings.maxEventTimeLead().toMillis();
+        this.settings = settings;
         this.refusedReports = environment
                 .metrics()
                 .registerCounter(
@@ -59,17 +59,22 @@ final class TimeAdmission {
     }
 
     Duration getMaxEventTimeLead() {
-        return Duration.ofMillis(maxLeadMillis);
+        return settings.maxEventTimeLead();
+    }
+
+    private long getMaxLeadMillis() {
+        return settings.maxEventTimeLead().toMillis();
     }
 
     long getMaxEventTimeMillis(TimeBounds now) {
-        return Math.min(now.getLatestMillis() + maxLeadMillis, EventTimeWrite.MAX_EVENT_TIME_MILLIS);
+        return Math.min(now.getLatestMillis() + getMaxLeadMillis(), EventTimeWrite.MAX_EVENT_TIME_MILLIS);
     }
 
     /** Another coordinator may still have the default limit on event times, and a somewhat later time. */
     UpdateTime getUpdateTime(TimeBounds now) {
         long leadMillis = Math.max(
-                maxLeadMillis, ReplicationSettings.DEFAULT.maxEventTimeLead().toMillis());
+                getMaxLeadMillis(),
+                ReplicationSettings.DEFAULT.maxEventTimeLead().toMillis());
         return new UpdateTime(now, now.getLatestMillis() + leadMillis + FAR_FUTURE_MARGIN_MILLIS);
     }
 
@@ -115,7 +120,7 @@ final class TimeAdmission {
                 return new RequestException(
                         RequestException.Kind.ERR,
                         "event_time_ms must be in [0, %d] (at most %d ms ahead of cluster time; see --max-event-time-lead-ms), got %d"
-                                .formatted(maxMillis, maxLeadMillis, eventTimeMillis));
+                                .formatted(maxMillis, getMaxLeadMillis(), eventTimeMillis));
             }
         }
         return now.isExact() || !needsExactTime(request, found, now) ? null : RequestException.createClusterTimeError();
@@ -135,7 +140,7 @@ final class TimeAdmission {
         }
         if (request.hasEventTime()) {
             return isUndecided(request.getExpiry(), now)
-                    || request.getEventTimeMillis() > now.getEarliestMillis() + maxLeadMillis;
+                    || request.getEventTimeMillis() > now.getEarliestMillis() + getMaxLeadMillis();
         }
         return !request.isRead()
                 && (isUndecided(request.getExpiry(), now)

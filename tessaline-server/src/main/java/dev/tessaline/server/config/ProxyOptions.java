@@ -36,6 +36,12 @@ public final class ProxyOptions {
     private @Nullable List<NodeAddress> seeds;
 
     @Option(
+            names = "--cluster-name",
+            paramLabel = "NAME",
+            description = "Serve only the cluster with this name. Default: the cluster of most seeds.")
+    private @Nullable String clusterName;
+
+    @Option(
             names = "--rack",
             paramLabel = "RACK",
             description = "The cluster's rack that this host is in, if any. Reads prefer its replicas.")
@@ -110,6 +116,7 @@ public final class ProxyOptions {
         name = name == null ? createDefaultName() : name;
         NodeOptions.checkName("--name", name);
         NodeOptions.checkName("--rack", rack);
+        NodeOptions.checkName("--cluster-name", clusterName);
         try {
             listenAddress = InetAddress.getByName(listenHost);
         } catch (UnknownHostException failure) {
@@ -155,6 +162,10 @@ public final class ProxyOptions {
 
     public List<NodeAddress> getSeeds() {
         return List.copyOf(NodeOptions.requireSetting("seeds", seeds));
+    }
+
+    public @Nullable String getClusterName() {
+        return clusterName;
     }
 
     public @Nullable String getRack() {

@@ -53,6 +53,8 @@ public final class NodeProcess {
                     log.warn(message + "; restarting to rebuild the data from the other replicas");
                     yield true;
                 }
+                case StopCause.ClusterReplacement cause ->
+                    throw new IllegalStateException("a node cannot stop for " + cause);
                 case StopCause.Rejection(String message) -> throw new ConfigurationException(message);
                 case StopCause.Request(String message, boolean hasLeft) -> {
                     log.info(message + "; draining");

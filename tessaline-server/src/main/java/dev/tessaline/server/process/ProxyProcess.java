@@ -22,16 +22,31 @@ public final class ProxyProcess {
     /** Returns after a clean stop, and throws if the proxy cannot start. */
     public void runUntilStopped() throws IOException, InterruptedException {
         lifecycle.runBody(signal -> {
-            CompletableFuture<StopCause> stopCause = signal.copy();
-            try (ResourceScope resources = new ResourceScope()) {
-                var runtime = new ProxyRuntime(options, log, resources, stopCause::complete, lifecycle::haltProcess);
-                runtime.start();
-                if (stopCause.join() instanceof StopCause.Rejection(String message)) {
-                    throw new ConfigurationException(message);
-                }
-                log.info("received a stop signal; draining");
-                runtime.drain();
+            boolean restartRequired = true;
+            while (restartRequired) {
+                restartRequired = runProxy(signal);
             }
         });
+    }
+
+    /** Runs one {@link ProxyRuntime}, and returns whether another must follow it. */
+    private boolean runProxy(CompletableFuture<StopCause> signal) throws IOException {
+        CompletableFuture<StopCause> stopCause = signal.copy();
+        try (ResourceScope resources = new ResourceScope()) {
+            var runtime = new ProxyRuntime(options, log, resources, stopCause::complete, lifecycle::haltProcess);
+            runtime.start();
+            return switch (stopCause.join()) {
+                case StopCause.Rejection(String message) -> throw new ConfigurationException(message);
+                case StopCause.ClusterReplacement(String message) -> {
+                    log.warn(message + "; closing all connections, and starting anew");
+                    yield true;
+                }
+                default -> {
+                    log.info("received a stop signal; draining");
+                    runtime.drain();
+                    yield false;
+                }
+            };
+        }
     }
 }

@@ -145,7 +145,9 @@ final class ProxyRuntime {
                 new ProxySettings(
                         options.getName(),
                         options.getRack(),
+                        options.getClusterName(),
                         network.createSeedSource(options.getSeeds()),
+                        network::listKnownAddresses,
                         options.getRequestOptions().getRequestTimeout()),
                 localProcess,
                 createLoop(loops.getControlLoop(), network.getControlEndpoint()),
@@ -177,6 +179,11 @@ final class ProxyRuntime {
                     .thenAcceptAsync(
                             rates -> onRates.accept(rates.encodeTopKeys(MAX_REPORTED_KEY_COUNT)),
                             loops.getControlLoop());
+        }
+
+        @Override
+        public void onClusterReplaced(String message) {
+            stopListener.accept(new StopCause.ClusterReplacement(message));
         }
 
         @Override

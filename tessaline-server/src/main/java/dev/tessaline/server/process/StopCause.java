@@ -8,6 +8,9 @@ sealed interface StopCause {
     /** The settings conflict with the cluster or the data directory. */
     record Rejection(String message) implements StopCause {}
 
+    /** The cluster of a proxy has been created anew. */
+    record ClusterReplacement(String message) implements StopCause {}
+
     /** Storage found damaged data. */
     record Corruption(String message) implements StopCause {}
 }

@@ -123,7 +123,7 @@ final class Handshake extends ByteToMessageDecoder {
         writer.writeByte((network.settings().tls().get() != null ? TLS_FLAG : 0) | (purpose.proxy ? PROXY_FLAG : 0));
         writer.writeEnum(purpose.lane());
         writer.writeByte(purpose.loopIndex());
-        writer.writeLong(network.localProcess().getClusterId());
+        writer.writeLong(getRequiredClusterId());
         byte[] nonce = new byte[NONCE_BYTES];
         RANDOM.nextBytes(nonce);
         writer.writeRaw(nonce, 0, NONCE_BYTES);
@@ -166,7 +166,7 @@ final class Handshake extends ByteToMessageDecoder {
         Purpose requestedPurpose =
                 new Purpose(hello.readEnum(Lane.values()), hello.readByte(), (flags & PROXY_FLAG) != 0);
         long peerClusterId = hello.readLong();
-        long clusterId = network.localProcess().getClusterId();
+        long clusterId = getRequiredClusterId();
         if (peerClusterId != clusterId
                 && peerClusterId != ProcessStamp.NO_CLUSTER
                 && clusterId != ProcessStamp.NO_CLUSTER) {
@@ -174,6 +174,13 @@ final class Handshake extends ByteToMessageDecoder {
                     "peer belongs to cluster %016x and this node to %016x".formatted(peerClusterId, clusterId));
         }
         return requestedPurpose;
+    }
+
+    /** A proxy asks any node for its view, so it notices that its cluster has been created anew. Each message names its cluster. */
+    private long getRequiredClusterId() {
+        return opener && purpose.proxy && purpose.lane == Lane.CONTROL
+                ? ProcessStamp.NO_CLUSTER
+                : network.localProcess().getClusterId();
     }
 
     private void receiveProof(ChannelHandlerContext context, ByteBuf input) {

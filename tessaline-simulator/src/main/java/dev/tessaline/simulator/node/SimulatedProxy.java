@@ -3,6 +3,7 @@ package dev.tessaline.simulator.node;
 import dev.tessaline.core.proxy.Proxy;
 import dev.tessaline.core.proxy.ProxySettings;
 import dev.tessaline.core.replication.Coordinator;
+import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.simulator.environment.SimulatedHost;
 import dev.tessaline.simulator.environment.SimulatedLoop;
 import dev.tessaline.simulator.environment.SimulatedProcess;
@@ -20,6 +21,9 @@ public final class SimulatedProxy {
     private final NodeRegistry registry;
     private final SimulatedHost host;
     private final @Nullable String rackName;
+    private @Nullable String clusterName;
+    private @Nullable List<NodeAddress> seeds;
+    private boolean clusterReplaced;
     private @Nullable Proxy proxy;
     private List<Coordinator> coordinators = List.of();
 
@@ -37,7 +41,9 @@ public final class SimulatedProxy {
                 new ProxySettings(
                         host.getName(),
                         rackName,
-                        registry::getSeeds,
+                        clusterName,
+                        () -> Objects.requireNonNullElseGet(seeds, registry::getSeeds),
+                        List::of,
                         settings.protocol().replication().requestTimeout()),
                 process.getLocalProcess(),
                 createLoop(process.getControlLoop()),
@@ -46,6 +52,11 @@ public final class SimulatedProxy {
                     @Override
                     public void onStart(List<Coordinator> started) {
                         coordinators = started;
+                    }
+
+                    @Override
+                    public void onClusterReplaced(String message) {
+                        clusterReplaced = true;
                     }
 
                     @Override
@@ -61,7 +72,21 @@ public final class SimulatedProxy {
         proxy.start();
     }
 
+    public void setClusterName(String name) {
+        clusterName = name;
+    }
+
+    public void setSeeds(List<SimulatedNode> seedNodes) {
+        seeds = seedNodes.stream().map(node -> node.getHost().getAddress()).toList();
+    }
+
+    /** Returns whether the running process has asked to be replaced, because its cluster was created anew. */
+    public boolean isClusterReplaced() {
+        return clusterReplaced;
+    }
+
     public void crash() {
+        clusterReplaced = false;
         proxy = null;
         coordinators = List.of();
         host.crash();

@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.within;
 import dev.tessaline.core.health.Problem;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.node.context.ProtocolSettings;
 import dev.tessaline.core.node.status.ProblemFinder;
 import dev.tessaline.core.proxy.ProxyReport;
 import dev.tessaline.core.replication.ClientCall;
+import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.WriteResult;
@@ -44,6 +46,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -345,6 +348,40 @@ class ProxyTest {
         assertThat(proxy.getProxy().findReadinessProblem().orElseThrow()).contains("at feature level 4");
         older.crash();
         cluster.runUntil("the proxy serves", proxy::isServing);
+    }
+
+    @Test
+    void appliesTheLimitOnEventTimesThatTheNodesHaveNow() {
+        var maxLead = new AtomicReference<>(Duration.ofMinutes(5));
+        ProtocolSettings defaults = ClusterSettings.DEFAULT.protocol();
+        cluster = SimulatedCluster.create(
+                1,
+                3,
+                ClusterSettings.DEFAULT.withProtocol(new ProtocolSettings(
+                        defaults.membership(),
+                        defaults.ownership(),
+                        defaults.replication().withMaxEventTimeLeadSource(maxLead::get),
+                        defaults.repair(),
+                        defaults.healing())));
+        startProxy(false);
+
+        for (Duration lead : List.of(Duration.ofSeconds(5), Duration.ofHours(1))) {
+            maxLead.set(lead);
+            for (SimulatedNode node : cluster.getNodes().getActiveNodes()) {
+                node.restart();
+                cluster.awaitSettled();
+            }
+            cluster.runFor(Duration.ofSeconds(3));
+            long maxMillis = cluster.getSimulation().getTrueTimeMillis() + lead.toMillis();
+
+            assertThatThrownBy(() -> sendReport(maxMillis + 4000)).hasMessageContaining("event_time_ms must be in");
+            sendReport(maxMillis - 4000);
+        }
+    }
+
+    private void sendReport(long eventTimeMillis) {
+        this.<WriteResult>sendRequest((service, call) ->
+                service.setNewer(KEY, new EventTimeWrite(eventTimeMillis, VALUE, Expiry.NONE), call));
     }
 
     private void startProxy(boolean inRack) {
