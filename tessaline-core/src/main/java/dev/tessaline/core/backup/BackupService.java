@@ -56,6 +56,10 @@ public final class BackupService {
         new FingerprintSource(context, sendThrottle).registerHandlers();
     }
 
+    public void start() {
+        new RestoreStatusPoll(context, sharedRanges).start();
+    }
+
     /** Returns the ranges that this node can read for a backup, and must load in a restore. */
     public RangeSet getVotingRanges() {
         return sharedRanges.getVotingRanges();

@@ -213,6 +213,7 @@ public final class NodeServices {
         peerStatus.start();
         readiness.start(local);
         healing.start();
+        backup.start();
         recordOrigin.startLabelling();
     }
 

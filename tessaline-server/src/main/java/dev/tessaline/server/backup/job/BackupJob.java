@@ -82,7 +82,7 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
             // before any loads.
             List<ReplicaSummary> summaries = awaitAnySummary(cluster);
             if (getEndedRestoreNumber(summaries) > endedRestoreNumber
-                    || !findRestoringIds(summaries).isEmpty()) {
+                    || summaries.stream().anyMatch(ReplicaSummary::hasUnrestoredRanges)) {
                 throw new JobException(
                         "a restore has run during this backup, which may lack the restored keys; repeat the command once that restore has ended");
             }

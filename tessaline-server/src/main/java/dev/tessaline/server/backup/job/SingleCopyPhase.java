@@ -51,7 +51,7 @@ final class SingleCopyPhase implements Phase {
     @Override
     public Phase.Assignment assignWork(MemberList.Row member) throws IOException {
         ReplicaSummary summary = cluster.fetchSummary(member, new BackupRequest(BackupRequest.Kind.INSPECT));
-        if (template.kind() == Task.Kind.CREATE && summary.restoringId() != null) {
+        if (template.kind() == Task.Kind.CREATE && summary.hasUnrestoredRanges()) {
             throw new JobException(
                     "%s has an unfinished restore of backup %s, so a new backup would lack keys; repeat or abandon that restore first"
                             .formatted(member.name(), summary.restoringId()));

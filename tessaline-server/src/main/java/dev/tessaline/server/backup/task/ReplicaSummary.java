@@ -41,4 +41,9 @@ public record ReplicaSummary(
         long endedRestoreNumber,
         boolean restoreOnlyPrepared,
         @Nullable RestoreStart lastRestoreStart,
-        @Nullable Long writeTimesStartMicros) {}
+        @Nullable Long writeTimesStartMicros) {
+    /** A node without ranges may have missed the end of its restore, and holds nothing that a backup reads. */
+    public boolean hasUnrestoredRanges() {
+        return restoringId != null && !votingRanges.isEmpty();
+    }
+}
