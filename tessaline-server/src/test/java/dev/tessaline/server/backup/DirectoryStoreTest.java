@@ -2,6 +2,7 @@ package dev.tessaline.server.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tessaline.server.backup.store.DirectoryStore;
 import java.io.IOException;
@@ -23,6 +24,21 @@ class DirectoryStoreTest {
         for (String directory : List.of("data", "data/backup")) {
             assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root.resolve(directory))))
                     .isEqualTo("rwxrwx---");
+        }
+    }
+
+    @Test
+    void theFilesOfRootBelongToTheOwnerOfTheLocationOrOfItsParent() throws IOException {
+        assumeTrue(Files.getAttribute(root, "unix:uid").equals(0), "only root may change an owner");
+        Files.setAttribute(root, "unix:uid", 64001);
+        Files.setAttribute(root, "unix:gid", 64002);
+
+        new DirectoryStore(root.resolve("nightly")).writeFile("backups/file", new byte[1], 1);
+
+        for (String name : List.of("nightly", "nightly/backups", "nightly/backups/file")) {
+            assertThat(Files.readAttributes(root.resolve(name), "unix:uid,gid"))
+                    .containsEntry("uid", 64001)
+                    .containsEntry("gid", 64002);
         }
     }
 

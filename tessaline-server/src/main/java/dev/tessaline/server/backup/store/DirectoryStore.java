@@ -4,10 +4,12 @@ import dev.tessaline.server.storage.directory.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -23,11 +25,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A directory that all nodes have mounted at the same path. */
 public final class DirectoryStore implements ObjectStore {
-    /** The files hold every value, so only the users of the nodes and the command, through their group, get access. */
+    /** The files hold every value, so only the owner and the group of the root get access. */
     private static final int DIRECTORY_MODE = 0770;
 
     private static final int FILE_MODE = 0640;
     private static final String MODE_ATTRIBUTE = "unix:mode";
+    private static final String OWNER_ATTRIBUTE = "unix:uid";
     private static final String GROUP_ATTRIBUTE = "unix:gid";
 
     private final Path root;
@@ -47,7 +50,7 @@ public final class DirectoryStore implements ObjectStore {
             Files.deleteIfExists(temporaryFile);
             try (FileChannel channel =
                     FileChannel.open(temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-                shareWithGroup(temporaryFile, FILE_MODE);
+                inheritAccess(temporaryFile, FILE_MODE, root);
                 Channels.newOutputStream(channel).write(contents, 0, length);
                 channel.force(true);
             }
@@ -144,7 +147,7 @@ public final class DirectoryStore implements ObjectStore {
         try {
             Files.createDirectory(
                     directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwxrwx---")));
-            shareWithGroup(directory, DIRECTORY_MODE);
+            inheritAccess(directory, DIRECTORY_MODE, isRoot ? getParent(root) : root);
         } catch (FileAlreadyExistsException _) {
             // Its creator sets the permissions.
         }
@@ -154,13 +157,17 @@ public final class DirectoryStore implements ObjectStore {
         durableDirectories.add(directory);
     }
 
-    /** Gives {@code path} the group of the root, and the bits of {@code mode} that the umask has removed. */
-    private void shareWithGroup(Path path, int mode) {
+    /** Gives {@code path} the group and the owner of {@code template}, and the bits of {@code mode} that the umask has removed. */
+    private static void inheritAccess(Path path, int mode, Path template) {
         try {
             Files.setAttribute(path, MODE_ATTRIBUTE, (Integer) Files.getAttribute(path, MODE_ATTRIBUTE) | mode);
-            Files.setAttribute(path, GROUP_ATTRIBUTE, Files.getAttribute(root, GROUP_ATTRIBUTE));
+            Files.setAttribute(
+                    path, GROUP_ATTRIBUTE, Files.getAttribute(template, GROUP_ATTRIBUTE), LinkOption.NOFOLLOW_LINKS);
+            Files.setAttribute(
+                    path, OWNER_ATTRIBUTE, Files.getAttribute(template, OWNER_ATTRIBUTE), LinkOption.NOFOLLOW_LINKS);
         } catch (IOException _) {
-            // This user is not in that group, or the mount options fix both.
+            // This user is not in that group, only root may give a file away, or the mount options fix all three.
+
         }
     }
 
@@ -169,10 +176,14 @@ public final class DirectoryStore implements ObjectStore {
     }
 
     /** The message of some of the JDK's exceptions is only a path, so their type is added. */
-    private static IOException describeFailure(String action, Path path, IOException failure) {
+    private IOException describeFailure(String action, Path path, IOException failure) {
+        String remedy = failure instanceof AccessDeniedException
+                ? "; the users of the nodes and of the command need a common group with access, as after `chgrp -R tessaline %s && chmod -R g+rwX %s`"
+                        .formatted(root, root)
+                : "";
         return new IOException(
-                "cannot %s %s (%s: %s)"
-                        .formatted(action, path, failure.getClass().getSimpleName(), failure.getMessage()),
+                "cannot %s %s (%s: %s)%s"
+                        .formatted(action, path, failure.getClass().getSimpleName(), failure.getMessage(), remedy),
                 failure);
     }
 }
