@@ -25,7 +25,7 @@ public final class BackupRecords {
     }
 
     /** Returns what a restore of the whole cluster stores for {@code records}. It omits the hidden records of release 0.6.0. */
-    static List<KeyedValue> toLoadedRecords(List<KeyedValue> records) {
+    public static List<KeyedValue> toLoadedRecords(List<KeyedValue> records) {
         return records.stream()
                 .filter(record -> !ReservationKeys.isReservationKey(record.key()))
                 .map(BackupRecords::toBlindRecord)

@@ -210,7 +210,7 @@ public abstract class JobUpdate implements KeyUpdate, Encodable {
         Version root = state.getHistory().root();
         return !root.isReport()
                 && !WriteInfo.ofBlindWrite(root).floorSetByReport()
-                && root.timestampMicros() > timeMicros + ClusterClock.MAX_WRITER_SKEW_MICROS
+                && root.timestampMicros() > timeMicros + ClusterClock.TOLERANCE.toMillis() * 1000
                 && root.timestampMicros() <= time.now().latestMicros();
     }
 

@@ -31,19 +31,27 @@ public final class BackupClient {
     private final ReplicaMonitor monitor;
     private final List<Key> keys;
     private final RandomGenerator random;
+    private final ContendedBackupClient contendedBackups;
     private boolean stopped;
     private long checkedRangeCount;
 
-    BackupClient(NodeRegistry nodes, ReplicaMonitor monitor, List<Key> keys) {
+    BackupClient(NodeRegistry nodes, ReplicaMonitor monitor, List<Key> keys, Map<Key, BackedUpKey> histories) {
         this.nodes = nodes;
         this.monitor = monitor;
         this.keys = keys;
         this.random = nodes.getSimulation().createRandom();
+        this.contendedBackups = new ContendedBackupClient(nodes, histories);
+        nodes.addObserver(contendedBackups);
     }
 
     /** Starts no further read. Those in progress are still checked. */
     public void stop() {
         stopped = true;
+        contendedBackups.stop();
+    }
+
+    public long getCheckedContendedKeyCount() {
+        return contendedBackups.getCheckedKeyCount();
     }
 
     public long getCheckedRangeCount() {

@@ -25,7 +25,9 @@ import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
@@ -45,6 +47,7 @@ public final class CheckedClient {
     private final LinearizabilityChecker histories;
     private final ReportClient reportClient;
     private final ScanChecker scanChecker = new ScanChecker();
+    private final Map<Key, BackedUpKey> backedUpKeys = new HashMap<>();
     private long overloadedWriteCount;
 
     public CheckedClient(NodeRegistry nodes) {
@@ -56,9 +59,9 @@ public final class CheckedClient {
         nodes.addObserver(connections);
     }
 
-    /** Starts backups that are checked for {@code keys}. */
+    /** Starts backups that are checked for {@code keys}, and for those with conditional writes. */
     public BackupClient startBackups(NodeRegistry nodes, List<Key> keys) {
-        var backups = new BackupClient(nodes, monitor, keys);
+        var backups = new BackupClient(nodes, monitor, keys, backedUpKeys);
         backups.startNextRead();
         return backups;
     }
@@ -89,6 +92,11 @@ public final class CheckedClient {
     /** Like {@link #createMixedKeyClient}, with the same bound {@code maxWriteTimeMillis}. */
     HashKeyClient createHashKeyClient(Key key, LongSupplier maxWriteTimeMillis) {
         return new HashKeyClient(key, histories.createHashHistory(key, maxWriteTimeMillis), connections);
+    }
+
+    /** Lets backups read {@code key}, all of whose writes must be in {@code history}. */
+    void addBackedUpKey(Key key, BackedUpKey history) {
+        backedUpKeys.put(key, history);
     }
 
     public ReportClient getReportClient() {

@@ -73,6 +73,25 @@ public final class HashKeyClient {
                 .toList();
     }
 
+    BackedUpKey.@Nullable Read beginBackupRead() {
+        if (!history.hasCapacity()) {
+            return null;
+        }
+        var command = new HashCommand.ReadFields();
+        HashCall call = history.beginPipeline(List.of(command), "backup").getFirst();
+        return new BackedUpKey.Read() {
+            @Override
+            public void recordResult(@Nullable VersionedValue record) {
+                history.recordReply(call, createReadReply(command, record));
+            }
+
+            @Override
+            public void recordNoResult() {
+                history.recordRefusal(call);
+            }
+        };
+    }
+
     private Call startCall(Connections.Connection connection, HashCall hashCall) {
         HashCommand command = hashCall.getCommand();
         Call call = new Call(HistoryChecker.ABSENT);

@@ -113,6 +113,24 @@ public final class MixedKeyClient {
                 command, new TransactionUpdates.Identified(createUpdate(command, Expiry.NONE), requestId), false);
     }
 
+    BackedUpKey.Read beginBackupRead() {
+        KeyCall call = history.beginCall(KeyCommand.GET, "backup");
+        return new BackedUpKey.Read() {
+            @Override
+            public void recordResult(@Nullable VersionedValue record) {
+                history.recordReply(
+                        call,
+                        new KeyReply.Value(
+                                record == null ? null : new String(Objects.requireNonNull(record.value()), US_ASCII)));
+            }
+
+            @Override
+            public void recordNoResult() {
+                history.recordRefusal(call);
+            }
+        };
+    }
+
     private static KeyUpdate createUpdate(KeyCommand command, Expiry expiry) {
         byte[] operand = command.operand().getBytes(US_ASCII);
         return switch (command.type()) {

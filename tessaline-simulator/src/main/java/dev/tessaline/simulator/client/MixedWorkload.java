@@ -222,6 +222,7 @@ final class MixedWorkload {
                     new MixedKeyClient.Settings(
                             hasReports, correctClusterTime, MixedWorkload.this::getMaxWriteTimeMillis));
             allClients.add(keyClient);
+            client.addBackedUpKey(key, keyClient::beginBackupRead);
         }
 
         void sendPipeline(SimulatedNode coordinator) {
@@ -333,6 +334,7 @@ final class MixedWorkload {
             super("hash-" + hashClients.size());
             keyClient = client.createHashKeyClient(key, MixedWorkload.this::getMaxWriteTimeMillis);
             hashClients.add(keyClient);
+            client.addBackedUpKey(key, keyClient::beginBackupRead);
         }
 
         void sendPipeline(SimulatedNode coordinator) {

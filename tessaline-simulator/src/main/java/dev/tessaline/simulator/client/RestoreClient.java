@@ -4,11 +4,14 @@ import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.KeyValueService;
+import dev.tessaline.core.replication.UpdateResult;
 import dev.tessaline.core.replication.WriteResult;
+import dev.tessaline.core.replication.command.Append;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.RequestId;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteKind;
@@ -18,14 +21,20 @@ import dev.tessaline.simulator.node.NodeObserver;
 import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
 import dev.tessaline.simulator.time.Scheduler;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -34,7 +43,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes keys as {@code backup restore --match} and {@code import} do, while the nodes that do the work pause or get their permits
  * late. Once a job has succeeded or given up, it writes the key again, and checks that this write stays. Clients also write
- * during some jobs, and a restore whose times end before such a write must leave it.
+ * during some jobs, and a restore whose times end before such a write must leave it. Other jobs miss
+ * their last reply, and must leave the writes that precede their next attempt.
  */
 public final class RestoreClient implements NodeObserver {
     /** After {@link #stop}, every delayed permit arrives and takes effect within this time. */
@@ -47,6 +57,11 @@ public final class RestoreClient implements NodeObserver {
     private static final int MAX_EVENT_TIME_LEAD_MILLIS = 120_000;
     private static final int READ_COUNT_AFTER_PAUSES = 3;
 
+    /** A key's history keeps a request id for eight changes and ten seconds. */
+    private static final int MAX_APPEND_COUNT = 14;
+
+    private static final int MAX_RESEND_DELAY_MILLIS = 30_000;
+
     private final NodeRegistry nodes;
     private final CheckedClient client;
     private final Connections connections;
@@ -56,6 +71,11 @@ public final class RestoreClient implements NodeObserver {
 
     /** Separate, so that the histories with concurrent writes shift no draw of the others. */
     private final RandomGenerator concurrentWriteRandom;
+
+    private final RandomGenerator resendRandom;
+
+    /** The write times that replicas have stored for each value, of the keys whose restores have exact times. */
+    private final Map<Key, Map<ByteBuffer, LongSummaryStatistics>> writeTimesByKey = new HashMap<>();
 
     private int keyCount;
     private long checkedReadCount;
@@ -72,6 +92,7 @@ public final class RestoreClient implements NodeObserver {
         this.scheduler = nodes.getSimulation().getScheduler();
         this.random = nodes.getSimulation().createRandom();
         this.concurrentWriteRandom = new SplittableRandom(nodes.getSimulation().getSeed());
+        this.resendRandom = new SplittableRandom(~nodes.getSimulation().getSeed());
     }
 
     /** Tells whether the clocks of at most one rack are wrong. */
@@ -98,9 +119,26 @@ public final class RestoreClient implements NodeObserver {
         dataLost = true;
     }
 
+    @Override
+    public void onRecordStored(SimulatedNode node, KeyedValue record) {
+        Map<ByteBuffer, LongSummaryStatistics> writeTimes = writeTimesByKey.get(record.key());
+        byte[] value = record.value().value();
+        if (writeTimes != null && value != null) {
+            writeTimes
+                    .computeIfAbsent(ByteBuffer.wrap(value), _ -> new LongSummaryStatistics())
+                    .accept(record.value().getWriteInfo().writeTimeMicros());
+        }
+    }
+
     private void startNextKey() {
         if (!stopped) {
             new KeyHistory(Key.of("restored-" + keyCount), random).start();
+            KeyHistory resent = new KeyHistory(Key.of("resent-" + keyCount), resendRandom);
+            if (resendRandom.nextInt(3) == 0) {
+                resent.writeDuringRestoreWithExactTime();
+            } else {
+                resent.writeBeforeResend();
+            }
             new KeyHistory(Key.of("concurrent-" + keyCount++), concurrentWriteRandom).startConcurrentWrite();
             scheduler.schedule(drawInterval(random), this::startNextKey);
         }
@@ -158,6 +196,71 @@ public final class RestoreClient implements NodeObserver {
             }
         }
 
+        /** The times of the restore end at the write time of a SET, whatever the clocks say. One with a later time stays. */
+        void writeDuringRestoreWithExactTime() {
+            Map<ByteBuffer, LongSummaryStatistics> writeTimes = new HashMap<>();
+            writeTimesByKey.put(key, writeTimes);
+            Function<byte[], LongSummaryStatistics> timesGetter =
+                    value -> Objects.requireNonNull(writeTimes.get(ByteBuffer.wrap(value)));
+            byte[] firstValue = createValue();
+            byte[] value = createValue();
+            writeValue(firstValue, () -> {
+                long changedBeforeMicros = timesGetter.apply(firstValue).getMax();
+                writeDuringLimitedRestore(
+                        changedBeforeMicros,
+                        value,
+                        () -> timesGetter.apply(value).getMin() > changedBeforeMicros);
+            });
+        }
+
+        /** The job misses the reply to its write, and tries again after a DEL, or after APPENDs that fill the key's history. */
+        void writeBeforeResend() {
+            VersionedValue record = createRecord();
+            // The start time of a restore must be a cluster time.
+            var job = new SimulatedJob(
+                    clusterTimeCorrect ? drawKind() : SimulatedJob.Kind.IMPORT,
+                    new KeyedValue(key, record),
+                    client,
+                    (_, permit) -> permit.run(),
+                    _ -> {});
+            job.setStartTime(nodes.getSimulation().getTrueTimeMillis() * 1000);
+            job.dropLastReply(() -> {
+                if (random.nextBoolean()) {
+                    writeValue(
+                            null,
+                            () -> scheduler.schedule(
+                                    Duration.ofMillis(random.nextInt(MAX_RESEND_DELAY_MILLIS)),
+                                    () -> resendWrite(job, null)));
+                } else {
+                    appendBytes(job, Objects.requireNonNull(record.value()), 1 + random.nextInt(MAX_APPEND_COUNT));
+                }
+            });
+            drawNode().ifPresent(job::startTask);
+        }
+
+        /** Each APPEND has a request id, so that it keeps its entry in the history as one of another coordinator would. */
+        private void appendBytes(SimulatedJob job, byte[] value, int remainingCount) {
+            if (remainingCount == 0 || stopped) {
+                resendWrite(job, value);
+                return;
+            }
+            var update = new TransactionUpdates.Identified(
+                    new Append(new byte[1]),
+                    new RequestId(nodes.getSimulation().getTrueTimeMillis() * 1000, random.nextLong()));
+            this.<UpdateResult>sendRequest(
+                    (service, call) -> service.update(key, update, call),
+                    _ -> scheduler.schedule(
+                            drawInterval(random).dividedBy(2),
+                            () -> appendBytes(job, Arrays.copyOf(value, value.length + 1), remainingCount - 1)));
+        }
+
+        private void resendWrite(SimulatedJob job, byte @Nullable [] expected) {
+            if (!stopped) {
+                drawNode().ifPresent(job::resendWrite);
+                checkValue(expected, READ_COUNT_AFTER_PAUSES);
+            }
+        }
+
         /** One task takes effect once, so a SET that follows a read of its value stays. */
         private void writeAfterReadingJobValue() {
             long futureMillis = nodes.getSimulation().getTrueTimeMillis() + random.nextInt(MAX_EVENT_TIME_LEAD_MILLIS);
@@ -206,15 +309,18 @@ public final class RestoreClient implements NodeObserver {
                 long beforeMillis = nodes.getSimulation().getTrueTimeMillis() + TimeChecker.TOLERANCE_MILLIS;
                 scheduler.schedule(
                         Duration.ofMillis(TimeChecker.TOLERANCE_MILLIS + TimeChecker.PLAIN_WRITE_TOLERANCE_MILLIS),
-                        () -> writeDuringLimitedRestore(beforeMillis * 1000));
+                        () -> writeDuringLimitedRestore(beforeMillis * 1000, createValue(), () -> true));
             } else {
                 writeDuringJob();
             }
         }
 
-        private void writeDuringLimitedRestore(long changedBeforeMicros) {
-            byte[] value = createValue();
-            Completion onEnded = Completions.joinAll(2, _ -> checkValue(value, READ_COUNT_AFTER_PAUSES));
+        private void writeDuringLimitedRestore(long changedBeforeMicros, byte[] value, BooleanSupplier isAfterTimes) {
+            Completion onEnded = Completions.joinAll(2, _ -> {
+                if (isAfterTimes.getAsBoolean()) {
+                    checkValue(value, READ_COUNT_AFTER_PAUSES);
+                }
+            });
             var job = new SimulatedJob(
                     SimulatedJob.Kind.RESTORE,
                     new KeyedValue(key, createRecord()),

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The command's side of {@code backup restore --match} or {@code import}, for one key. Several nodes may work on it. */
 public final class SimulatedJob {
@@ -27,6 +28,8 @@ public final class SimulatedJob {
     private final BiConsumer<SimulatedNode, Runnable> permitSender;
     private final Consumer<Boolean> onEnded;
     private KeyReplacer.Selection selection = KeyReplacer.Selection.ALL;
+    private byte[] lastTicket = new byte[0];
+    private @Nullable Runnable lostReplyListener;
     private boolean ended;
 
     /**
@@ -58,6 +61,26 @@ public final class SimulatedJob {
         selection = new KeyReplacer.Selection(afterMicros, beforeMicros, false, 0);
     }
 
+    /** Gives a restore the cluster time of its start. */
+    public void setStartTime(long timeMicros) {
+        selection = selection.withStartTime(timeMicros);
+    }
+
+    /** Makes the job miss the reply that would end it, and runs {@code listener} instead. */
+    public void dropLastReply(Runnable listener) {
+        lostReplyListener = listener;
+    }
+
+    /** Continues on {@code node} after a missed reply: an import resends its ticket, and a restore repeats its task. */
+    public void resendWrite(SimulatedNode node) {
+        if (kind == Kind.IMPORT) {
+            importRecord(node, lastTicket);
+        } else {
+            selection = selection.asRepeated();
+            replaceKey(node);
+        }
+    }
+
     public boolean hasEnded() {
         return ended;
     }
@@ -81,6 +104,16 @@ public final class SimulatedJob {
         }
     }
 
+    private void handleLastReply(boolean successful) {
+        Runnable listener = lostReplyListener;
+        lostReplyListener = null;
+        if (listener == null || !successful) {
+            endJob(successful);
+        } else {
+            listener.run();
+        }
+    }
+
     private void replaceKey(SimulatedNode node) {
         BackupService service = node.getNode().getBackupService();
         WritePermits permits = completion -> sendPermit(node, () -> completion.onComplete(null));
@@ -89,17 +122,18 @@ public final class SimulatedJob {
                 .getControlLoop()
                 .eventLoop()
                 .execute(() -> service.replaceKeys(
-                        List.of(record), selection, permits, Callback.of(_ -> endJob(true), _ -> {})));
+                        List.of(record), selection, permits, Callback.of(_ -> handleLastReply(true), _ -> {})));
     }
 
     private void importRecord(SimulatedNode node, byte[] ticket) {
+        lastTicket = ticket;
         VersionedValue value = record.value();
         var arguments = new ImportedRecord(
                 Objects.requireNonNull(value.value()), value.expiresAtMillis(), value.getEventTimeMillis(), ticket);
         connections.<ImportedRecord.Outcome>sendRequest(
                 node, new Call(0), (service, call) -> service.importRecord(record.key(), arguments, call), outcome -> {
                     switch (outcome) {
-                        case ImportedRecord.Finished(boolean stored) -> endJob(stored);
+                        case ImportedRecord.Finished(boolean stored) -> handleLastReply(stored);
                         case ImportedRecord.Unconfirmed(byte[] next) ->
                             sendPermit(node, () -> importRecord(node, next));
                     }

@@ -191,6 +191,7 @@ public final class SeedRun {
         if (backups != null) {
             backups.stop();
             counts.put("backed up ranges", backups.getCheckedRangeCount());
+            counts.put("backed up keys with conditional writes", backups.getCheckedContendedKeyCount());
         }
         // Later writes would repair what the faults left behind, and so hide a replica that does not converge.
         context.scheduler.schedule(context.random.drawMillis(1, 5000), workload::stopSending);

@@ -63,7 +63,7 @@ class ResentJobWriteTest extends JobFixture {
     @Test
     void aRepeatedTaskLeavesASetThatFollowsTheWriteOfItsPredecessor() {
         KeyReplacer.Selection selection = runFirstTask();
-        cluster.runFor(Duration.ofSeconds(5));
+        cluster.runFor(Duration.ofSeconds(2));
         setValue("later");
 
         replaceKey(selection.asRepeated());
