@@ -42,7 +42,9 @@ class KeyUpdateCodecTest {
                     .stream()
                     .filter(type -> type.isAssignableTo(KeyUpdate.class)
                             && !type.getModifiers().contains(JavaModifier.ABSTRACT)
-                            && !type.getName().contains("Test"))
+                            && !type.getName().contains("Test")
+                            // It is never forwarded.
+                            && !type.getSimpleName().equals("ReadRecord"))
                     .sorted(Comparator.comparing(JavaClass::getName))
                     .<Class<?>>map(JavaClass::reflect)
                     .toList();
@@ -59,6 +61,8 @@ class KeyUpdateCodecTest {
             assertThat(KeyUpdateCodec.INSTANCE.read(reader))
                     .isInstanceOf(type)
                     .usingRecursiveComparison()
+                    // The update of a repeated task is never forwarded.
+                    .ignoringFields("selection.repeated")
                     .isEqualTo(update);
             assertThat(reader.getRemainingBytes()).isZero();
         }

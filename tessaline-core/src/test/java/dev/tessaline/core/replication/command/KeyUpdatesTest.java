@@ -143,7 +143,11 @@ class KeyUpdatesTest {
                 .newState();
 
         assertThat(extended.getExpiresAtMillis()).isEqualTo(5100);
-        assertThat(extended.getWriteInfo()).isEqualTo(state.getWriteInfo());
+        assertThat(extended.getWriteInfo())
+                .usingRecursiveComparison()
+                .ignoringFields("writeTimeMicros")
+                .isEqualTo(state.getWriteInfo());
+        assertThat(extended.getWriteInfo().writeTimeMicros()).isEqualTo(5_000_000);
         assertThat(deleted.hasValue()).isFalse();
         assertThat(deleted.getWriteInfo().getFloorMillis()).isEqualTo(5000);
     }
