@@ -20,6 +20,9 @@ public interface RecordStore {
     /** The deadline of an operation that may wait for any time. */
     long NO_DEADLINE = Long.MAX_VALUE;
 
+    /** Bounds the heap of a page that is requested by its number of headers, since a key may have 4 KiB. */
+    int MAX_PAGE_KEY_BYTES = 1 << 20;
+
     static boolean hasPassed(long deadlineNanos, long nowNanos) {
         return deadlineNanos != NO_DEADLINE && nowNanos - deadlineNanos > 0;
     }
@@ -118,7 +121,10 @@ public interface RecordStore {
      */
     void scan(TokenRange range, @Nullable Key afterKey, int maxBytes, Callback<Page<KeyedValue>> callback);
 
-    /** Reads up to {@code maxCount} headers, as {@link #scan} reads records. */
+    /**
+     * Reads up to {@code maxCount} headers, as {@link #scan} reads records. If that many keys could exceed {@link
+     * #MAX_PAGE_KEY_BYTES}, each may count as its {@link Key#getScanWeight}.
+     */
     void scanHeaders(TokenRange range, @Nullable Key afterKey, int maxCount, Callback<Page<RecordHeader>> callback);
 
     /** Like {@link #scanHeaders} from the start of {@code range}, but each header counts as its {@link Key#getScanWeight}. */

@@ -43,11 +43,11 @@ public final class OfflineReader {
             checkExists(directory.getLogFile());
             checkExists(directory.getTablesDirectory().resolve("CURRENT"));
             try (RecordDatabase records = RecordDatabase.open(directory, StorageSettings.DEFAULT)) {
-                Page<RecordHeader> page = records.scan(ScanKind.HEADERS, TokenRange.ALL, null, PAGE_SIZE);
+                Page<RecordHeader> page = records.scan(ScanKind.KEYS, TokenRange.ALL, null, PAGE_SIZE);
                 page.items().forEach(recordAction);
                 while (!page.complete()) {
                     page = records.scan(
-                            ScanKind.HEADERS,
+                            ScanKind.KEYS,
                             TokenRange.ALL,
                             page.items().getLast().key(),
                             PAGE_SIZE);

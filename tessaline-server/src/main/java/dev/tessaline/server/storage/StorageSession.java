@@ -168,7 +168,8 @@ final class StorageSession implements RecordStore, MetadataStore {
     @Override
     public void scanHeaders(
             TokenRange range, @Nullable Key afterKey, int maxCount, Callback<Page<RecordHeader>> callback) {
-        scanReader.submit(loop, () -> records.scan(ScanKind.HEADERS, range, afterKey, maxCount), callback);
+        scanReader.submit(
+                loop, () -> records.scan(ScanKind.selectHeaders(maxCount), range, afterKey, maxCount), callback);
     }
 
     @Override

@@ -45,7 +45,12 @@ public final class RangeScan<T> {
 
     public static void scanHeaders(
             RecordStore store, RangeSet ranges, int maxCount, Callback<Page<RecordHeader>> callback) {
-        new RangeScan<>(new ScanPosition(ranges, null), store::scanHeaders, _ -> 1, callback).scanNextRange(maxCount);
+        new RangeScan<>(
+                        new ScanPosition(ranges, null),
+                        store::scanHeaders,
+                        header -> header.key().getScanWeight(),
+                        callback)
+                .scanNextRange(maxCount);
     }
 
     private void scanNextRange(int budget) {

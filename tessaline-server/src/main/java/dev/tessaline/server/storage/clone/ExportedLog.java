@@ -65,14 +65,27 @@ final class ExportedLog implements ExportedRows.LoggedKeys {
         remainingValueBytes = records.hot().getLog().getUsableBytes() / LOG_BYTES_PER_OMITTED_BYTE;
     }
 
-    void addKeys(HotStore.TokenRun run, TokenRange range) {
-        run.tokens().forEachRemaining((long token) -> {
-            if (range.contains(token)) {
-                records.hot()
-                        .readRows(token)
-                        .forEach(row -> unreadKeys.add(row.record().toKey()));
+    /** Returns the prefix of {@code range} whose keys it has added. That ends with the token at which they reach {@code maxKeyBytes}. */
+    TokenRange addKeys(HotStore.TokenRun run, TokenRange range, long maxKeyBytes) {
+        long keyBytes = 0;
+        while (run.tokens().hasNext()) {
+            long token = run.tokens().nextLong();
+            if (!range.contains(token)) {
+                continue;
             }
-        });
+            for (HotStore.Row row : records.hot().readRows(token)) {
+                unreadKeys.add(row.record().toKey());
+                keyBytes += row.record().getKeyLength();
+            }
+            if (keyBytes >= maxKeyBytes) {
+                return new TokenRange(range.first(), token);
+            }
+        }
+        return range;
+    }
+
+    void retainKeys(TokenRange range) {
+        unreadKeys.removeIf(key -> !range.contains(key.getToken()));
     }
 
     /** Returns the taken keys whose records the receiver must fetch. */

@@ -29,8 +29,11 @@ import org.jspecify.annotations.Nullable;
  * @param readThreads read the values that are only in the file of the log
  */
 public record RangeExporter(StoreSnapshot snapshot, Executor readThreads) {
-    /** Bounds the heap that an export takes. */
+    /** These two bound the heap that an export takes. Up to four run at once. */
     private static final int MAX_LOGGED_KEY_COUNT = 1 << 17;
+
+    private static final long MAX_LOGGED_KEY_BYTES =
+            Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 32);
 
     /** Returns null if {@code range} has less than about {@code minBytes} in the tables. */
     public @Nullable RangeExport createExport(
@@ -49,12 +52,8 @@ public record RangeExporter(StoreSnapshot snapshot, Executor readThreads) {
             IoFutures.runOn(snapshot.checkpointThread(), () -> {
                 records.applyErasures();
                 HotStore.TokenRun run = records.hot().collectTokens(range, MAX_LOGGED_KEY_COUNT, false);
-                rows.set(resources.add(records.cold()
-                        .openExport(
-                                run.range(),
-                                targetBytes,
-                                snapshot.exportDirectory().resolve(getNamePrefix(id)))));
-                loggedKeys.addKeys(run, rows.get().getRange());
+                Path pathPrefix = snapshot.exportDirectory().resolve(getNamePrefix(id));
+                rows.set(resources.add(openRows(run, targetBytes, pathPrefix, loggedKeys)));
             });
             ExportedRows.Result result = rows.get()
                     .writeFiles(loggedKeys, snapshot.io().directIo(), () -> {
@@ -68,6 +67,23 @@ public record RangeExporter(StoreSnapshot snapshot, Executor readThreads) {
             failureScope.release();
             return new RangeExport(result.range(), files, loggedKeys.getOmittedKeys());
         }
+    }
+
+    /** Opens a prefix of the range of {@code run}, and adds its keys to {@code loggedKeys}. For the checkpoint thread. */
+    private ExportedRows openRows(HotStore.TokenRun run, long targetBytes, Path pathPrefix, ExportedLog loggedKeys)
+            throws IOException {
+        TokenRange keyRange;
+        try (var scope = new ResourceScope()) {
+            ExportedRows rows = scope.add(snapshot.records().cold().openExport(run.range(), targetBytes, pathPrefix));
+            keyRange = loggedKeys.addKeys(run, rows.getRange(), MAX_LOGGED_KEY_BYTES);
+            if (keyRange.equals(rows.getRange())) {
+                scope.release();
+                return rows;
+            }
+        }
+        ExportedRows rows = snapshot.records().cold().openExport(keyRange, targetBytes, pathPrefix);
+        loggedKeys.retainKeys(rows.getRange());
+        return rows;
     }
 
     public void deleteExport(long id) throws IOException {

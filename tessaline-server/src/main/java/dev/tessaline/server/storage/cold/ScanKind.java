@@ -4,6 +4,7 @@ import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.core.store.RecordStore;
 import dev.tessaline.server.storage.format.ColdFamily;
 import dev.tessaline.server.storage.format.RowCodec;
 import java.util.Objects;
@@ -55,16 +56,13 @@ public record ScanKind<T>(
             KeyedValue::key,
             KeyedValue::getSizeBytes);
     public static final ScanKind<RecordHeader> HEADERS = createHeaderKind(ColdFamily.RECORDS, RecordBuffer::toHeader);
-    public static final ScanKind<RecordHeader> KEYS = new ScanKind<RecordHeader>(
-            HEADERS.family,
-            HEADERS.entryDecoder,
-            HEADERS.rowDecoder,
-            HEADERS.keyGetter,
-            header -> header.key().getScanWeight());
+    public static final ScanKind<RecordHeader> KEYS =
+            HEADERS.withWeigher(header -> header.key().getScanWeight());
 
     public static final ScanKind<RecordHeader> PURGE_CANDIDATES = createHeaderKind(
-            ColdFamily.PURGE_CANDIDATES,
-            (record, key) -> RowCodec.isPurgeCandidate(record) ? record.toHeader(key) : null);
+                    ColdFamily.PURGE_CANDIDATES,
+                    (record, key) -> RowCodec.isPurgeCandidate(record) ? record.toHeader(key) : null)
+            .withWeigher(KEYS.weigher);
 
     /** For the cold store only. */
     static final ScanKind<RecordHeader> LARGE_HEADERS =
@@ -91,12 +89,24 @@ public record ScanKind<T>(
                 header -> header.getPurgeDueMillis() <= dueByMillis);
     }
 
+    /**
+     * Returns the kind for a page of {@code maxCount} headers. A large page ends earlier if its keys are long. A short one
+     * does not, since it may be a sample.
+     */
+    public static ScanKind<RecordHeader> selectHeaders(int maxCount) {
+        return maxCount <= RecordStore.MAX_PAGE_KEY_BYTES / Key.MAX_BYTES ? HEADERS : KEYS;
+    }
+
+    private ScanKind<T> withWeigher(ToIntFunction<T> newWeigher) {
+        return new ScanKind<T>(family, entryDecoder, rowDecoder, keyGetter, newWeigher, filter);
+    }
+
     public boolean isPurgeCandidatesOnly() {
         return family == ColdFamily.PURGE_CANDIDATES;
     }
 
     private static ScanKind<Key> createKeyKind(ColdFamily family) {
-        return new ScanKind<Key>(family, (_, key) -> key, (_, key, _, _) -> key, key -> key, _ -> 1);
+        return new ScanKind<Key>(family, (_, key) -> key, (_, key, _, _) -> key, key -> key, Key::getScanWeight);
     }
 
     private static ScanKind<RecordHeader> createHeaderKind(ColdFamily family, EntryDecoder<RecordHeader> entryDecoder) {

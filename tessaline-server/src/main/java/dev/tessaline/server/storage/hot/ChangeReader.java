@@ -5,6 +5,7 @@ import dev.tessaline.core.store.ChangeCursor;
 import dev.tessaline.core.store.ChangePage;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.core.store.RecordStore;
 import dev.tessaline.server.storage.log.FrameHeader;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,7 @@ public final class ChangeReader {
     private final HeaderLog headers;
     private final RecordBuffer record = new RecordBuffer();
     private final List<RecordHeader> changes = new ArrayList<>();
+    private long keyBytes;
 
     public ChangeReader(HotStore hot) {
         this.hot = hot;
@@ -43,6 +45,7 @@ public final class ChangeReader {
             if (headers.isFrameStart(address)
                     && (headers.getFramePosition(address) >= next
                             || changes.size() >= maxCount
+                            || keyBytes >= RecordStore.MAX_PAGE_KEY_BYTES
                             || address - start >= MAX_EXAMINED_BYTES)) {
                 next = headers.getFramePosition(address);
                 break;
@@ -78,6 +81,7 @@ public final class ChangeReader {
         RecordHeader header = record.toHeader();
         if (header != null) {
             changes.add(header);
+            keyBytes += record.getKeyLength();
         }
     }
 }

@@ -18,6 +18,8 @@ import dev.tessaline.server.storage.hot.HotStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -47,6 +49,8 @@ import org.rocksdb.RocksDBException;
  * </ol>
  */
 public final class TableLoad implements Closeable {
+    private static final int DIGEST_BYTES = 32;
+
     private final RecordDatabase records;
     private final TableFiles files;
     private final long startPosition;
@@ -54,7 +58,7 @@ public final class TableLoad implements Closeable {
     /** The logged tokens within {@link #fileRange} that the files lack, in order. Their rows may be of purged records. */
     private final LongStream.Builder skippedTokens = LongStream.builder();
 
-    /** The logged keys that the files lack, or that were compared with their rows. */
+    /** The logged keys that the files lack, or that were compared with their rows; see {@link #shortenKey}. */
     private final Set<Key> checkedKeys = new HashSet<>();
 
     /** The tokens from the first record in the files to the last. */
@@ -148,7 +152,7 @@ public final class TableLoad implements Closeable {
         }
         imported = true;
         fileRange = export.range();
-        checkedKeys.addAll(export.omittedKeys());
+        export.omittedKeys().forEach(key -> checkedKeys.add(shortenKey(key)));
         return findShadowedRecords(export.range(), new long[0]);
     }
 
@@ -182,8 +186,9 @@ public final class TableLoad implements Closeable {
                 Key key = row.record().toKey();
                 RecordHeader logged = row.record().toHeader();
                 // Unlike an export, appended files have no key that was purged in the log.
-                VersionedValue value =
-                        (logged != null || imported) && checkedKeys.add(key) ? readShadowedValue(key, logged) : null;
+                VersionedValue value = (logged != null || imported) && checkedKeys.add(shortenKey(key))
+                        ? readShadowedValue(key, logged)
+                        : null;
                 if (value != null) {
                     if (sizeBytes > maxBytes) {
                         throw new IOException(
@@ -200,6 +205,18 @@ public final class TableLoad implements Closeable {
     @Override
     public void close() throws IOException {
         files.close();
+    }
+
+    /** Replaces the bytes of a long key by their digest, since the log can hold more such keys than the heap. */
+    private static Key shortenKey(Key key) {
+        if (key.getBytes().length < DIGEST_BYTES) {
+            return key;
+        }
+        try {
+            return new Key(key.getToken(), MessageDigest.getInstance("SHA-256").digest(key.getBytes()));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every JVM must provide SHA-256", e);
+        }
     }
 
     private @Nullable VersionedValue readShadowedValue(Key key, @Nullable RecordHeader logged) throws IOException {
