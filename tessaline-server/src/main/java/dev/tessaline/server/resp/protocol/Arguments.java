@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Arguments {
     /** The heap that an argument takes beyond its bytes. */
-    static final int OVERHEAD_BYTES = 32;
+    public static final int OVERHEAD_BYTES = 32;
 
     private static final int INITIAL_BYTES = 64;
     private static final int INITIAL_COUNT = 8;
-    private static final int MAX_PACKED_BYTES = 64 << 10;
-    private static final int MAX_RETAINED_BYTES = 8 << 10;
+
+    /** The array grows by doubling, but the parser reserves only the lengths of the arguments. So it must stay small. */
+    private static final int MAX_PACKED_BYTES = RecordBuffer.MAX_REUSED_VALUE_BYTES;
+
     private static final int MAX_RETAINED_COUNT = 512;
     private static final int LOWER_CASE_BIT = 0x20;
 
@@ -123,7 +125,7 @@ public final class Arguments {
             separateArrays = null;
             separateBytes = 0;
         }
-        if (packedBytes.length > MAX_RETAINED_BYTES || offsets.length > MAX_RETAINED_COUNT) {
+        if (offsets.length > MAX_RETAINED_COUNT) {
             packedBytes = new byte[INITIAL_BYTES];
             offsets = new int[INITIAL_COUNT];
         }
@@ -144,7 +146,7 @@ public final class Arguments {
             offsets = Arrays.copyOf(offsets, 2 * offsets.length);
         }
         int end = offsets[count] + length;
-        if (length > RecordBuffer.MAX_REUSED_VALUE_BYTES || end > MAX_PACKED_BYTES) {
+        if (end > MAX_PACKED_BYTES) {
             addSeparateArray(bytes == null ? new byte[length] : bytes);
             end = offsets[count];
         } else {

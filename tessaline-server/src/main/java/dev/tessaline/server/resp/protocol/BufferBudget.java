@@ -37,8 +37,14 @@ public final class BufferBudget {
         RUNNING
     }
 
-    /** The least that an account acquires from a pool at once. Its first unit is free. */
+    /** The free units of all connections take at most this part of the budget's size, besides it, unless they have the minimum. */
+    private static final int FREE_UNITS_DIVISOR = 2;
+
+    /** The least that an account acquires from a pool at once. */
     private final int unitBytes;
+
+    /** What an account may use without acquiring it. */
+    private final int freeBytes;
 
     private final long maxBytes;
     private final AtomicLong mainPoolBytes = new AtomicLong();
@@ -56,6 +62,7 @@ public final class BufferBudget {
     /** The more connections there may be, the less each may hold outside {@code maxBytes}. */
     public BufferBudget(long maxBytes, int maxConnectionCount) {
         this.unitBytes = Math.clamp(maxBytes / maxConnectionCount, MIN_UNIT_BYTES, MAX_UNIT_BYTES);
+        this.freeBytes = Math.clamp(maxBytes / FREE_UNITS_DIVISOR / maxConnectionCount, MIN_UNIT_BYTES, MAX_UNIT_BYTES);
         this.maxBytes = maxBytes;
     }
 
@@ -227,7 +234,7 @@ public final class BufferBudget {
 
         /** The main pool comes first, so that a connection that is never idle does not delay the waiters. */
         public void returnSurplus() {
-            long surplusBytes = mainBytes + bypassBytes - (closed ? 0 : Math.max(0, usedBytes - unitBytes));
+            long surplusBytes = mainBytes + bypassBytes - (closed ? 0 : Math.max(0, usedBytes - freeBytes));
             if (surplusBytes <= 0) {
                 return;
             }
@@ -258,7 +265,7 @@ public final class BufferBudget {
         }
 
         private long getDeficitBytes() {
-            return usedBytes - unitBytes - mainBytes - bypassBytes;
+            return usedBytes - freeBytes - mainBytes - bypassBytes;
         }
 
         private void addMainBytes(long byteCount) {

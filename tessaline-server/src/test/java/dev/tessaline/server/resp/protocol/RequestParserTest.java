@@ -57,6 +57,16 @@ class RequestParserTest {
     }
 
     @Test
+    void shortArgumentsTakeLittleMoreHeapThanTheirLengths() {
+        var arguments = new Arguments();
+        for (int count = 1; count <= 200; count++) {
+            arguments.addArgument(500);
+
+            assertThat(arguments.getSizeBytes()).isLessThan(count * (500 + Arguments.OVERHEAD_BYTES) + 2048);
+        }
+    }
+
+    @Test
     void requestThatOutgrowsItsEstimateWaitsInTheFile() throws Exception {
         String value = "x".repeat(500 << 10);
         ByteBuf input = Unpooled.copiedBuffer(
