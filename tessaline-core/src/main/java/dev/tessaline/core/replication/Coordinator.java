@@ -65,7 +65,8 @@ public final class Coordinator implements KeyValueService {
                 new QueryResult(),
                 new Contention.Statistics(environment, context.settings()),
                 new ReservationReader(this),
-                forwarder);
+                forwarder,
+                environment.clock());
         queue = new KeyQueue(operations, environment.random().nextLong(), timeoutNanos);
     }
 

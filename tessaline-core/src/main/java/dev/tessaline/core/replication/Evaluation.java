@@ -1,5 +1,6 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.store.ChangeHistory;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.RequestId;
@@ -7,25 +8,47 @@ import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteInfo;
 import dev.tessaline.core.time.TimeBounds;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The results of a batch's requests on one base, and the state in which they leave the key. They share one change. */
+/**
+ * The results of a batch's requests on one base, and the state in which they leave the key. They share one change.
+ *
+ * <p>It retains no intermediate value but those that are results, for each of which its request has reserved memory. The
+ * batch ends before a request that finds no room, and after one that reaches a limit of the work.
+ */
 final class Evaluation {
-    /** A batch ends once its requests have produced values of this size, since each takes a copy and stays in memory. */
-    private static final int MAX_NEW_VALUE_BYTES = 2 * VersionedValue.MAX_VALUE_BYTES;
+    /** A batch ends once its updates have read or produced values of this size, since each copies or decodes one. */
+    private static final int MAX_PROCESSED_BYTES = 2 * VersionedValue.MAX_VALUE_BYTES;
 
-    /** {@code observed} is the state before the request. */
-    private record Step(KeyState observed, boolean followsChange, UpdateResult result) {}
+    /** It also ends after this time, during which the loop serves no other key. Sizes do not predict the time of all updates. */
+    private static final long MAX_DURATION_NANOS = Duration.ofMillis(10).toNanos();
+
+    /** A batch that was within the limits at its first store must not miss them on a similar base. */
+    private static final int INDIVISIBLE_LIMIT_FACTOR = 4;
+
+    private static final KeyState NO_STATE = KeyState.of(null);
+    private static final UpdateResult RETURNED_TO_SENDER =
+            new UpdateResult(null, 0, null, new RequestException(RequestException.Kind.OVERLOADED));
+
+    /**
+     * @param hadValue whether the key had a value before the request
+     * @param observed of a read, the state that it has found
+     * @param result has no value in its state
+     */
+    private record Step(boolean hadValue, @Nullable KeyState observed, boolean followsChange, UpdateResult result) {}
 
     private final List<Step> steps;
-    private final @Nullable VersionedValue base;
+    private @Nullable VersionedValue base;
     private final TimeBounds now;
     private KeyState state;
     private boolean changed;
     private boolean earlierAttempt;
     private boolean overwritten;
+    private boolean settlement;
+    private long retainedBytes;
 
     /** Whether a query has shown that the key had the base, whatever becomes of the proposal. */
     private boolean baseSettled;
@@ -47,24 +70,86 @@ final class Evaluation {
     /**
      * Applies {@code first} and the requests that follow it to {@code state}, which is that of {@code base}.
      *
-     * @param divisibleBatch their batch, unless it must keep its requests
+     * @param divisibleBatch their batch, unless it must keep its requests. If it cannot, the result is a {@linkplain
+     *     #ofSettlement settlement}.
      */
+    @SuppressWarnings("ReferenceEquality") // Results that share an array share its memory.
     static Evaluation evaluate(
             KeyRequest first,
             @Nullable VersionedValue base,
             KeyState state,
             UpdateTime time,
-            KeyQueue.@Nullable Batch divisibleBatch) {
+            KeyQueue.@Nullable Batch divisibleBatch,
+            Clock clock) {
         var evaluation = new Evaluation(new ArrayList<>(), base, state, time.now());
-        long newValueBytes = 0;
+        int limitFactor = divisibleBatch == null ? INDIVISIBLE_LIMIT_FACTOR : 1;
+        long endNanos = first.next == null ? 0 : clock.getTimeNanos() + limitFactor * MAX_DURATION_NANOS;
+        long remainingBytes = (long) limitFactor * MAX_PROCESSED_BYTES;
+        // The first request has reserved the memory of the base, and a SET that of its value.
+        byte[] reservedValue = state.getValue();
+        byte[] retainedValue = null;
+        KeyRequest last = null;
         for (KeyRequest request = first; request != null; request = request.next) {
-            KeyState newState = evaluation.applyRequest(request, time);
-            byte[] value = newState == null || request.getKind() != KeyRequest.Kind.UPDATE ? null : newState.getValue();
-            newValueBytes += value == null ? 0 : value.length;
-            if (divisibleBatch != null && newValueBytes >= MAX_NEW_VALUE_BYTES) {
-                divisibleBatch.postponeRequestsAfter(request);
+            if (last != null
+                    && last.getKind() == KeyRequest.Kind.UPDATE
+                    && (remainingBytes <= 0 || clock.getTimeNanos() - endNanos >= 0)) {
+                return evaluation.endBatchAfter(last, divisibleBatch, state);
             }
+            int oldBytes = getLength(evaluation.state.getValue());
+            UpdateResult result =
+                    request.isReturnedToSender() ? RETURNED_TO_SENDER : evaluation.computeResult(request, time);
+            byte[] resultValue =
+                    request.isRead() && result.error() == null ? evaluation.state.getValue() : result.value();
+            // The results of a forwarded request are copied into a message.
+            boolean hasRoom = resultValue == null
+                    || (!request.isForwarded() && (resultValue == reservedValue || resultValue == retainedValue))
+                    || request.tryReserveResultBytes(resultValue.length);
+            if (!hasRoom && request.isForwarded()) {
+                if (divisibleBatch == null) {
+                    return ofSettlement(state);
+                }
+                request.returnToSender();
+                result = RETURNED_TO_SENDER;
+                resultValue = null;
+            } else if (!hasRoom && last != null) {
+                return evaluation.endBatchAfter(last, divisibleBatch, state);
+            }
+            if (resultValue != null && resultValue != retainedValue) {
+                retainedValue = resultValue;
+                evaluation.retainedBytes += resultValue.length;
+            }
+            evaluation.addStep(request, result);
+            request.expectedResultBytes = getLength(resultValue);
+            request.updatedValueBytes = Math.max(oldBytes, getLength(evaluation.state.getValue()));
+            if (request.getKind() == KeyRequest.Kind.UPDATE) {
+                remainingBytes -= request.updatedValueBytes;
+            } else if (request.getKind() == KeyRequest.Kind.SET) {
+                reservedValue = evaluation.state.getValue();
+            }
+            last = request;
         }
+        return evaluation;
+    }
+
+    private Evaluation endBatchAfter(KeyRequest last, KeyQueue.@Nullable Batch divisibleBatch, KeyState baseState) {
+        if (divisibleBatch == null) {
+            return ofSettlement(baseState);
+        }
+        divisibleBatch.postponeRequestsAfter(last);
+        return this;
+    }
+
+    private static int getLength(byte @Nullable [] value) {
+        return value == null ? 0 : value.length;
+    }
+
+    /**
+     * Returns an evaluation without a change and without results. Once a quorum has stored it, a query can rule out the
+     * stored attempts of the batch, which may then be divided.
+     */
+    static Evaluation ofSettlement(KeyState state) {
+        var evaluation = new Evaluation(List.of(), null, state, TimeBounds.UNKNOWN);
+        evaluation.settlement = true;
         return evaluation;
     }
 
@@ -78,7 +163,7 @@ final class Evaluation {
         var evaluation = new Evaluation(new ArrayList<>(), base, state, time.now());
         evaluation.refusesWrongFloor = refusesWrongFloor;
         for (KeyRequest request = first; request != null; request = request.next) {
-            var _ = evaluation.applyRequest(request, time);
+            evaluation.addStep(request, evaluation.computeResult(request, time));
         }
         return evaluation;
     }
@@ -91,7 +176,10 @@ final class Evaluation {
     /** Returns the evaluation of an update whose request id the key's history has, with {@code reply}. */
     static Evaluation ofRecordedReply(long reply, KeyState state) {
         return new Evaluation(
-                List.of(new Step(state, false, UpdateResult.ofNoChange(reply))), null, state, TimeBounds.UNKNOWN);
+                List.of(new Step(state.hasValue(), null, false, UpdateResult.ofNoChange(reply))),
+                null,
+                state,
+                TimeBounds.UNKNOWN);
     }
 
     /** Returns these results without a change, for a key whose {@code present} state shows that they took effect. */
@@ -116,6 +204,23 @@ final class Evaluation {
 
     void markBaseSettled() {
         baseSettled = true;
+    }
+
+    boolean isSettlement() {
+        return settlement;
+    }
+
+    /** Returns the size of the values in the results. */
+    long getRetainedBytes() {
+        return retainedBytes;
+    }
+
+    /** Drops the values that no result needs, once the proposal has been created. */
+    void releaseState() {
+        state = NO_STATE;
+        if (steps.stream().noneMatch(step -> step.observed != null && !step.followsChange)) {
+            base = null;
+        }
     }
 
     boolean hasChange() {
@@ -165,23 +270,22 @@ final class Evaluation {
 
     private void setResult(KeyRequest request, Step step, Version version) {
         RecordBuffer record = request.getRecord();
-        if (request.isRead()) {
-            KeyState observed = step.observed;
+        KeyState observed = step.observed;
+        if (observed != null) {
             record.setRecord(step.followsChange ? observed.toProposal(proposalBallot, observed.getHistory()) : base);
             request.setReadResult(observed.hasValue() ? record : null, now);
             return;
         }
         record.setVersion(version.timestampMicros(), version.writeId(), request.computeExpiresAtMillis(now));
-        request.keyExisted = step.observed.hasValue();
+        request.keyExisted = step.hadValue;
         request.setUpdateResult(step.result);
         if (step.result.error() != null) {
             request.refusal = step.result.error();
         }
     }
 
-    /** Returns the new state, or null if {@code request} changes nothing. */
-    private @Nullable KeyState applyRequest(KeyRequest request, UpdateTime time) {
-        UpdateResult result = switch (request.getKind()) {
+    private UpdateResult computeResult(KeyRequest request, UpdateTime time) {
+        return switch (request.getKind()) {
             case GET -> UpdateResult.ofNoChange(0);
             case SET ->
                 UpdateResult.ofChange(
@@ -191,8 +295,15 @@ final class Evaluation {
             case SET_NEWER -> applyReport(request, time);
             case UPDATE -> request.getUpdate().apply(state, time);
         };
-        steps.add(new Step(state, changed, result));
+    }
+
+    private void addStep(KeyRequest request, UpdateResult result) {
         KeyState newState = result.newState();
+        steps.add(new Step(
+                state.hasValue(),
+                request.isRead() && result.error() == null ? state : null,
+                changed,
+                newState == null ? result : result.withState(NO_STATE)));
         if (request.getRequestId() != null
                 && (newState != null || (result.error() == null && !request.checksRequestId()))) {
             // Without an entry in the history, a repetition could meet another state and take effect.
@@ -203,7 +314,6 @@ final class Evaluation {
             state = newState.applyExpiry(now);
             changed = true;
         }
-        return newState;
     }
 
     private UpdateResult applyReport(KeyRequest request, UpdateTime time) {

@@ -6,7 +6,6 @@ import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.RecordBuffer;
-import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.wire.WireFormatException;
 import dev.tessaline.core.wire.WireReader;
@@ -24,8 +23,11 @@ final class ForwardedRequests {
 
     private static final int REQUEST_OVERHEAD_BYTES = 512;
 
-    /** Results exceed this only if the value has grown far beyond {@link Forwarder#MAX_VALUE_BYTES} since its query. */
-    private static final int MAX_RESULT_BYTES = VersionedValue.MAX_VALUE_BYTES + (1 << 20);
+    /**
+     * The values in the results of one batch exceed this only if the key's value has grown since the sender's query. The
+     * request that would exceed it and all later ones go back to the sender, which runs them with its own memory.
+     */
+    private static final int MAX_RESULT_BYTES = 2 * Forwarder.MAX_EXPECTED_RESULT_BYTES;
 
     /** What the forwarded requests of one data loop share. */
     static final class Context {
@@ -58,6 +60,8 @@ final class ForwardedRequests {
     private Consumer<byte[]> onFinished = _ -> {};
     private int unfinishedCount;
     private long reservedBytes;
+    private int resultBytes;
+    private int firstReturnedIndex = Integer.MAX_VALUE;
 
     /** @throws WireFormatException if the requests of {@code batch} are malformed */
     ForwardedRequests(Context context, ForwardedBatch batch) {
@@ -70,14 +74,18 @@ final class ForwardedRequests {
                 throw new WireFormatException(
                         "a forwarded batch must have at most %d requests".formatted(Forwarder.MAX_REQUEST_COUNT));
             }
-            var request = new Request();
+            var request = new Request(requests.size());
             request.getRecord().setKey(batch.key());
             request.setDeadlineNanos(batch.deadline().monotonicNanos());
             context.codec.readRequest(reader, request);
             requests.add(request);
         } while (reader.getRemainingBytes() > 0);
         sizeBytes = batch.encodedRequests().length
-                + requests.size() * (REQUEST_OVERHEAD_BYTES + batch.key().getBytes().length);
+                + requests.size() * (REQUEST_OVERHEAD_BYTES + batch.key().getBytes().length)
+                + requests.stream()
+                        .mapToInt(KeyRequest::getPaddedValueBytes)
+                        .max()
+                        .orElse(0);
     }
 
     /** {@code receiver} gets the encoded outcomes, possibly before this method returns. */
@@ -118,8 +126,38 @@ final class ForwardedRequests {
     }
 
     private final class Request extends KeyRequest {
+        private final int index;
         private int maxReadBytes = RecordBuffer.MAX_REUSED_VALUE_BYTES;
+        private int reservedResultBytes;
         private @Nullable RequestException failure;
+
+        Request(int index) {
+            this.index = index;
+        }
+
+        @Override
+        boolean isReturnedToSender() {
+            return index >= firstReturnedIndex;
+        }
+
+        @Override
+        void returnToSender() {
+            firstReturnedIndex = Math.min(firstReturnedIndex, index);
+        }
+
+        @Override
+        public boolean tryReserveResultBytes(int valueBytes) {
+            int missingBytes = valueBytes - reservedResultBytes;
+            if (missingBytes <= 0) {
+                return true;
+            }
+            if (missingBytes > MAX_RESULT_BYTES - resultBytes || !tryReserve(missingBytes)) {
+                return false;
+            }
+            resultBytes += missingBytes;
+            reservedResultBytes = valueBytes;
+            return true;
+        }
 
         @Override
         boolean isForwarded() {
@@ -153,12 +191,22 @@ final class ForwardedRequests {
 
         @Override
         public void onSuccess(boolean existed) {
+            if (isRead()
+                    && (isReturnedToSender()
+                            || !tryReserveResultBytes(getRecord().getValueLength()))) {
+                onFailure(new RequestException(RequestException.Kind.OVERLOADED));
+                return;
+            }
             keyExisted = existed;
             finishRequest();
         }
 
         @Override
         public void onFailure(RequestException cause) {
+            if (cause.getKind() == RequestException.Kind.OVERLOADED) {
+                returnToSender();
+            }
+            getRecord().setAbsent();
             failure = cause;
             finishRequest();
         }
@@ -166,16 +214,8 @@ final class ForwardedRequests {
         void writeOutcome(WireWriter writer) {
             if (failure != null) {
                 context.codec.writeFailure(writer, failure);
-                return;
-            }
-            int previousSize = writer.size();
-            context.codec.writeSuccess(writer, this, keyExisted);
-            if (writer.size() > MAX_RESULT_BYTES) {
-                writer.truncate(previousSize);
-                context.codec.writeFailure(
-                        writer,
-                        new RequestException(
-                                isRead() ? RequestException.Kind.OVERLOADED : RequestException.Kind.UNCERTAIN));
+            } else {
+                context.codec.writeSuccess(writer, this, keyExisted);
             }
         }
     }

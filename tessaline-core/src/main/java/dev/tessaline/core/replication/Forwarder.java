@@ -36,6 +36,9 @@ final class Forwarder {
 
     static final int MAX_REQUEST_COUNT = 256;
 
+    /** Each result has its own copy of a value. With this limit their message is normally no large frame, which may be dropped. */
+    static final int MAX_EXPECTED_RESULT_BYTES = 240 << 10;
+
     /** The part of the request timeout that is left for the results to arrive. */
     private static final int REPLY_TIME_DIVISOR = 32;
 
@@ -140,15 +143,21 @@ final class Forwarder {
         return home != null && home.getNode().equals(localProcess.getNodeId()) && isHomeLoop.test(token) ? null : home;
     }
 
-    /** Postpones the requests that exceed the limits of a message. The result is empty if the first one does. */
+    /** Postpones the requests that exceed the limits of a message, or have no room for their result. The result is empty if the first one does. */
     private byte[] encodeRequests(KeyQueue.Batch batch) {
         var writer = new WireWriter();
         KeyRequest last = null;
         int count = 0;
+        long resultBytes = 0;
         for (KeyRequest request = batch.getFirst(); request != null; request = request.next) {
             int previousSize = writer.size();
             codec.writeRequest(writer, request);
-            if (writer.size() > MAX_VALUE_BYTES || ++count > MAX_REQUEST_COUNT) {
+            resultBytes += request.expectedResultBytes;
+            if (writer.size() > MAX_VALUE_BYTES
+                    || ++count > MAX_REQUEST_COUNT
+                    || resultBytes > MAX_EXPECTED_RESULT_BYTES
+                    || request.getPaddedValueBytes() > MAX_VALUE_BYTES
+                    || !request.tryReserveResultBytes(request.expectedResultBytes)) {
                 writer.truncate(previousSize);
                 break;
             }

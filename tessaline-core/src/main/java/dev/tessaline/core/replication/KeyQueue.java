@@ -227,6 +227,7 @@ final class KeyQueue {
                 meanWriteNanos +=
                         (context.rounds().getTimeNanos() - startNanos - meanWriteNanos) / DURATION_SMOOTHING_DIVISOR;
             }
+            long batchStartNanos = startNanos;
             if (firstSuccessor == null) {
                 removeBatch(this);
             } else {
@@ -236,6 +237,7 @@ final class KeyQueue {
             while (request != null) {
                 KeyRequest next = request.next;
                 request.next = null;
+                request.batchStartNanos = batchStartNanos;
                 RequestException refusal = request.refusal;
                 if (refusal == null) {
                     request.onSuccess(request.keyExisted);

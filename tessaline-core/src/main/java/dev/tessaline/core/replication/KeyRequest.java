@@ -58,6 +58,15 @@ public abstract class KeyRequest {
     boolean keyExisted;
     boolean possiblyApplied;
 
+    /** The length of the value in the result, by the last evaluation. */
+    int expectedResultBytes;
+
+    /** See {@link #getUpdatedValueBytes}. */
+    int updatedValueBytes;
+
+    /** See {@link #getBatchStartNanos}. */
+    long batchStartNanos;
+
     /** The error that is the result of this request, although its batch succeeds. */
     @Nullable
     RequestException refusal;
@@ -94,7 +103,17 @@ public abstract class KeyRequest {
         return Objects.requireNonNull(update);
     }
 
-    /** Returns the result of an update that has succeeded. */
+    /** Returns the length of the value before or after an update that has succeeded, whichever is larger. */
+    public final int getUpdatedValueBytes() {
+        return updatedValueBytes;
+    }
+
+    /** Returns when a request that has succeeded stopped waiting behind others on its key, or 0 if that is unknown. */
+    public final long getBatchStartNanos() {
+        return batchStartNanos;
+    }
+
+    /** Returns the result of an update that has succeeded. A new state in it only signals a change, and has no value. */
     public final UpdateResult getUpdateResult() {
         return Objects.requireNonNull(updateResult);
     }
@@ -165,12 +184,26 @@ public abstract class KeyRequest {
      * decides its retries by the state that it has met.
      */
     boolean isForwardable() {
-        return kind != Kind.SET && !isReport() && getRequestId() == null && !isForwarded();
+        return kind != Kind.SET
+                && !isReport()
+                && getRequestId() == null
+                && !isForwarded()
+                && (update == null || update.canForward(updatedValueBytes));
     }
 
     /** Returns whether another coordinator has sent this request, and awaits it. */
     boolean isForwarded() {
         return false;
+    }
+
+    /** Returns whether this request is forwarded, and goes back to its sender without running. */
+    boolean isReturnedToSender() {
+        return false;
+    }
+
+    /** Makes {@link #isReturnedToSender} true for this request, which is forwarded, and for the later ones of its message. */
+    void returnToSender() {
+        throw new IllegalStateException("only a forwarded request has a sender");
     }
 
     /** See {@link ClientCall#canPostponeDeadline}. */
@@ -215,6 +248,11 @@ public abstract class KeyRequest {
     /** See {@link KeyUpdate#checksRequestId}. */
     final boolean checksRequestId() {
         return update != null && update.checksRequestId();
+    }
+
+    /** See {@link KeyUpdate#getPaddedValueBytes}. */
+    final int getPaddedValueBytes() {
+        return update == null ? 0 : update.getPaddedValueBytes();
     }
 
     final boolean needsOwnBatch() {
@@ -276,6 +314,14 @@ public abstract class KeyRequest {
      * completion} runs in a later task of the loop, before the deadline. At most one reservation may be pending.
      */
     public abstract void reserveReadBytes(int valueBytes, Completion completion);
+
+    /**
+     * Reserves memory for a result with its own value of {@code valueBytes}, if there is room now. Otherwise the request
+     * starts the next batch, where it can wait in {@link #reserveReadBytes}.
+     */
+    public boolean tryReserveResultBytes(int valueBytes) {
+        return valueBytes <= getMaxReadBytes();
+    }
 
     /** {@code keyExisted} tells whether a DEL removed a value. Below feature level 5, that test is not atomic with the write. */
     public abstract void onSuccess(boolean keyExisted);

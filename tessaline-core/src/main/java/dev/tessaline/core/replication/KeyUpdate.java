@@ -22,6 +22,11 @@ public interface KeyUpdate {
         return 0;
     }
 
+    /** Returns whether another node, on a value of about {@code valueBytes}, would get the same outcome from the wire format. */
+    default boolean canForward(int valueBytes) {
+        return true;
+    }
+
     /** Returns the expiry that the update may set. While cluster time is only bounded, it decides whether it can run. */
     default Expiry getExpiry() {
         return Expiry.NONE;

@@ -3,6 +3,7 @@ package dev.tessaline.core.replication;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.round.RoundTable;
+import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.Version;
@@ -26,7 +27,8 @@ abstract class Operation {
             QueryResult queryResult,
             Contention.Statistics contention,
             ReservationReader reservations,
-            Forwarder forwarder) {}
+            Forwarder forwarder,
+            Clock clock) {}
 
     final Context context;
     final RoundTable rounds;

@@ -223,13 +223,14 @@ final class ProposalOperation extends Operation {
     }
 
     private void startAccept(QueryResult result, Evaluation evaluation) {
-        if (evaluation.hasChange() && !reports) {
-            attempts.addAccept(ballot, evaluation);
-        }
         reportAccepted |= reports && evaluation.hasChange();
         outcome = evaluation;
         var record = new RecordBuffer();
         record.setRecord(evaluation.createProposal(ballot, context.versions()));
+        evaluation.releaseState();
+        if (evaluation.hasChange() && !reports) {
+            attempts.addAccept(ballot, evaluation);
+        }
         getStoreRound().startAfterQuery(StoreRound.Kind.ACCEPT, record, result);
     }
 
@@ -248,6 +249,10 @@ final class ProposalOperation extends Operation {
     @Override
     void handleStored(RecordBuffer stored) {
         Evaluation evaluation = Objects.requireNonNull(outcome);
+        if (evaluation.isSettlement()) {
+            repeatQuery();
+            return;
+        }
         evaluation.setResults(getFirstUnanswered(), stored.getVersion());
         if (evaluation.getIgnoredReportCount() > 0) {
             context.ignoredReports().add(evaluation.getIgnoredReportCount());
@@ -309,7 +314,11 @@ final class ProposalOperation extends Operation {
             boolean exposed = reportAccepted || state.getHistory().root().equals(findNewestReport());
             return Evaluation.evaluateReports(batch.getFirst(), base, state, time, !exposed);
         }
-        return Evaluation.evaluate(getFirstUnanswered(), base, state, time, isPossiblyApplied() ? null : batch);
+        if (attempts.retainsLargeResults()) {
+            return Evaluation.ofSettlement(state);
+        }
+        return Evaluation.evaluate(
+                getFirstUnanswered(), base, state, time, isPossiblyApplied() ? null : batch, context.clock());
     }
 
     /** Returns whether the accept would store the base's value, which a new query must load first, and starts that. */

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Reports need no such check, since they are idempotent.
  */
 final class StoredAttempts {
+    private static final int MAX_RETAINED_RESULT_BYTES = 1 << 20;
+
     /** What a base shows of the attempts. */
     sealed interface Verdict {}
 
@@ -55,6 +57,14 @@ final class StoredAttempts {
 
     boolean isEmpty() {
         return attempts.isEmpty();
+    }
+
+    /** Returns whether the attempts must be dropped before another is added, since the requests have room for the results of one. */
+    boolean retainsLargeResults() {
+        return attempts.stream()
+                        .mapToLong(attempt -> attempt.evaluation.getRetainedBytes())
+                        .sum()
+                > MAX_RETAINED_RESULT_BYTES;
     }
 
     /** Forgets the attempts if a settled record of {@code version} supersedes all of them, and returns whether it did. */

@@ -24,8 +24,14 @@ public record Transaction(@Nullable Revision watchedRevision, List<KeyUpdate> up
     /** Bounds the results other than the largest. Only the memory for one copy of the value is reserved beyond this. */
     public static final int MAX_FURTHER_RESULT_BYTES = 64 << 10;
 
+    public static final String LARGE_RESULTS_MESSAGE =
+            "the results of a block, apart from the largest, must have at most %d bytes; no command of this block was applied"
+                    .formatted(MAX_FURTHER_RESULT_BYTES);
+
     /** Bounds the work, since each update copies the value that it reads or changes. */
     private static final int MAX_COPIED_BYTES = 2 * VersionedValue.MAX_VALUE_BYTES;
+
+    private static final int RECORD_OVERHEAD_BYTES = 64;
 
     static Transaction decode(WireReader reader) {
         return new Transaction(
@@ -62,14 +68,20 @@ public record Transaction(@Nullable Revision watchedRevision, List<KeyUpdate> up
             KeyUpdateCodec.INSTANCE.writeResult(results, result);
             largestResultBytes = Math.max(largestResultBytes, results.size() - previousSize);
             if (results.size() - largestResultBytes > MAX_FURTHER_RESULT_BYTES) {
-                return UpdateResult.ofError(
-                        "the results of a block, apart from the largest, must have at most %d bytes; no command of this block was applied"
-                                .formatted(MAX_FURTHER_RESULT_BYTES));
+                return UpdateResult.ofError(LARGE_RESULTS_MESSAGE);
             }
             KeyState newState = result.newState();
             changedState = newState == null ? changedState : newState.applyExpiry(time.now());
         }
         return new UpdateResult(changedState, 0, results.toByteArray(), null);
+    }
+
+    /** At another node, each {@link ProjectedRead} returns the whole record. */
+    @Override
+    public boolean canForward(int valueBytes) {
+        long readCount =
+                updates.stream().filter(ProjectedRead.class::isInstance).count();
+        return (readCount - 1) * (valueBytes + RECORD_OVERHEAD_BYTES) <= MAX_FURTHER_RESULT_BYTES / 2;
     }
 
     /** Any update may depend on the time, so a transaction waits for exact cluster time, as a relative expiry does. */
@@ -91,16 +103,16 @@ public record Transaction(@Nullable Revision watchedRevision, List<KeyUpdate> up
         return updates.stream().mapToInt(KeyUpdate::getPaddedValueBytes).max().orElse(0);
     }
 
-    /** Also without a revision, since the results of a batch of transactions could fill the heap. */
     @Override
     public boolean isExclusive() {
-        return true;
+        return watchedRevision != null;
     }
 
     @Override
     public void encode(WireWriter writer) {
         writer.writeNullable(watchedRevision);
         writer.writeVarInt(updates.size());
-        updates.forEach(update -> KeyUpdateCodec.INSTANCE.write(writer, update));
+        updates.forEach(update ->
+                KeyUpdateCodec.INSTANCE.write(writer, update instanceof ProjectedRead ? ReadKey.RECORD : update));
     }
 }

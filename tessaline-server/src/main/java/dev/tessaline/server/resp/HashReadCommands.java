@@ -1,5 +1,6 @@
 package dev.tessaline.server.resp;
 
+import dev.tessaline.core.replication.KeyRequest;
 import dev.tessaline.core.store.HashFields;
 import dev.tessaline.core.store.HashFields.Field;
 import dev.tessaline.core.store.RecordBuffer;
@@ -22,6 +23,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The commands that read the fields of a hash. Each is a GET of the whole record. */
 final class HashReadCommands {
+    private record RepeatingFormat(int elementCount, ReplyFormat format) implements ReplyFormat {
+        @Override
+        public int getRepeatedElementCount() {
+            return elementCount;
+        }
+
+        @Override
+        public Reply formatReply(KeyRequest operation, boolean keyExisted) {
+            return format.formatReply(operation, keyExisted);
+        }
+    }
+
     private HashReadCommands() {}
 
     static List<KeyCommand> getCommands() {
@@ -35,7 +48,7 @@ final class HashReadCommands {
                 defineRead("hgetall", 2, _ -> hash -> formatPairs(Reply.AggregateType.MAP, hash.getFields())),
                 KeyCommand.defineRead("hmget", -3, HashReadCommands::parseMultipleGet),
                 defineRead("hscan", -3, HashReadCommands::parseScan),
-                defineRead("hrandfield", -2, HashReadCommands::parseRandomField));
+                KeyCommand.defineRead("hrandfield", -2, HashReadCommands::parseRandomFormat));
     }
 
     /** Returns the arguments that follow the key. */
@@ -108,6 +121,12 @@ final class HashReadCommands {
                         hash.getFields().stream()
                                 .filter(field -> options.matchesName(field.name()))
                                 .toList()));
+    }
+
+    private static ReplyFormat parseRandomFormat(Request request) {
+        ReplyFormat format = createFormat(parseRandomField(request));
+        long count = request.getArgumentCount() > 2 ? request.getLong(2) : 0;
+        return count >= 0 ? format : new RepeatingFormat((int) -count * (request.getArgumentCount() - 2), format);
     }
 
     private static Function<HashFields, Reply> parseRandomField(Request request) {

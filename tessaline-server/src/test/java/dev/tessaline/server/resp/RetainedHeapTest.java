@@ -128,6 +128,35 @@ class RetainedHeapTest {
         waitUntilHeapBelow(initialBytes + idleClients.size() * (24L << 10));
     }
 
+    /** The reads share one array, and cannot start again because a write of their key follows. */
+    @Test
+    void readsThatShareAValueCopyItOnlyWhenTheirRepliesAreWritten() throws Exception {
+        int readCount = 300;
+        int valueBytes = 1 << 20;
+        client.send(encodeCommand("SET", "blocked-large", "x".repeat(valueBytes)));
+        server.service.awaitRequests(1);
+        server.service.releaseBlocked();
+        assertThat(client.readReply()).isEqualTo("+OK");
+        for (int count = 0; count < readCount; count++) {
+            assertThat(client.runInline("GET absent")).isEqualTo("$-1");
+        }
+        long initialBytes = measureHeapBytes();
+        int requestCount = server.service.requestCount.get();
+
+        client.send(
+                "SET querying 1\r\n" + "GETRANGE blocked-large 1 -1\r\n".repeat(readCount) + "DEL blocked-large\r\n");
+        server.service.awaitRequests(requestCount + readCount + 2);
+        var _ = server.service.releaseBlockedAndGetRequestCount();
+
+        assertThat(measureHeapBytes()).isLessThan(initialBytes + MAX_GROWTH_BYTES);
+        server.service.failQueries();
+        assertThat(client.readReply()).startsWith("-NOQUORUM ");
+        for (int count = 0; count < readCount; count++) {
+            assertThat(client.readReply().length()).isEqualTo(valueBytes - 1);
+        }
+        assertThat(client.readReply()).isEqualTo(":1");
+    }
+
     @Test
     void valueOfAClosedConnectionCountsUntilItsWriteEnds() throws Exception {
         try (TestServer small = new TestServer(TestServer.createSettings(10, 3 << 20))) {

@@ -441,7 +441,12 @@ public final class ClientConnection {
             return writeNextRefusal();
         }
         if (!request.isComplete()) {
-            return false;
+            if (!request.hasUnformattedReply() || (writer.hasBacklogOnHeap() && !canBufferMore())) {
+                return false;
+            }
+            request.formatPendingReply();
+            stepsUntilClockRead = 0;
+            return true;
         }
         if (!writer.hasPartialReply()) {
             if (request.getSequenceNumber() % PREFETCH_REPLY_COUNT == 0) {

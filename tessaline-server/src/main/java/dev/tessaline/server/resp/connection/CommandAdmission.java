@@ -6,6 +6,7 @@ import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.server.resp.connection.PendingCommand.Progress;
 import dev.tessaline.server.resp.limits.OperationWindow;
+import dev.tessaline.server.resp.limits.UpdateLimiter;
 import dev.tessaline.server.resp.protocol.BufferBudget;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -42,6 +43,7 @@ public final class CommandAdmission {
     private final ClientSocket socket;
     private final BufferBudget.Account account;
     private final OperationWindow.Share share;
+    private final UpdateLimiter.Waiter keyWaiter;
     private final Runnable onProgress;
     private final long timeoutNanos;
     private ArrayDeque<PendingCommand> commands = new ArrayDeque<>(1);
@@ -68,6 +70,7 @@ public final class CommandAdmission {
         this.loop = loop;
         this.account = account;
         this.share = loop.window().openShare(onProgress);
+        this.keyWaiter = loop.updates().createWaiter(onProgress);
         this.onProgress = onProgress;
         this.timeoutNanos = server.getRequestTimeout().toNanos();
         this.lastTimeoutNanos = server.getClock().getTimeNanos();
@@ -87,6 +90,10 @@ public final class CommandAdmission {
         return share;
     }
 
+    UpdateLimiter.Waiter getKeyWaiter() {
+        return keyWaiter;
+    }
+
     /** Returns the coordinator of the loop, or null if the node does not serve yet. */
     @Nullable
     KeyValueService findService() {
@@ -101,6 +108,16 @@ public final class CommandAdmission {
     /** Returns whether the connection has to finish its running operations before it adds one to the queue of {@code key}. */
     boolean mustAwaitBacklog(KeyValueService service, RecordBuffer key) {
         return runningCount > 0 && service.hasBacklog(key);
+    }
+
+    /** Returns whether an update of {@code token} may start. One that has to wait leaves the other queues. */
+    boolean tryPassUpdateLimit(long token) {
+        if (keyWaiter.tryPass(token)) {
+            return true;
+        }
+        share.cancelWait();
+        account.cancelWait();
+        return false;
     }
 
     /** Returns whether any operation of the connection has failed. */
@@ -122,6 +139,12 @@ public final class CommandAdmission {
 
     void addCommand(PendingCommand command) {
         commands.addLast(command);
+    }
+
+    /** Queues the oldest command of the connection again, which needs memory for its reply. */
+    void requeueOldest(PendingCommand command) {
+        cancelWait();
+        commands.addFirst(command);
     }
 
     /** Keeps the write that was added last from starting while operations run, so that those can start again. */
@@ -249,6 +272,7 @@ public final class CommandAdmission {
                 token, write, sinceNanos, arrivalNanos, nowNanos, Math.max(0, lastTimeoutNanos - arrivalNanos));
     }
 
+    /** {@code startNanos} follows the wait for the key, which says nothing about the capacity of the replicas. */
     void finishOperation(boolean write, int costBytes, long startNanos, @Nullable RequestException failure) {
         onProgress.run();
         if (failure == null) {
@@ -289,6 +313,10 @@ public final class CommandAdmission {
 
     /** Returns true if {@code command} was refused. One that was already waiting behind a refused one is refused at once. */
     private boolean refuseOrPoll(PendingCommand command, Progress progress, long nowNanos) {
+        if (!command.isRefusable()) {
+            schedulePoll(OLDEST_POLL_INTERVAL);
+            return false;
+        }
         boolean needsCluster = progress == Progress.AWAITING_CLUSTER;
         KeyValueService service = findService();
         if (service != null
@@ -322,6 +350,9 @@ public final class CommandAdmission {
     }
 
     private long getQueueAdvanceCount() {
+        if (keyWaiter.isWaiting()) {
+            return keyWaiter.getQueueAdvanceCount();
+        }
         if (account.isWaiting()) {
             return server.getBudget().getQueueAdvanceCount();
         }
@@ -340,6 +371,7 @@ public final class CommandAdmission {
 
     private void cancelWait() {
         waiting = false;
+        keyWaiter.cancelWait();
         share.cancelWait();
         account.cancelWait();
     }

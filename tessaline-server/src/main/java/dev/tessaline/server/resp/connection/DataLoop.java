@@ -5,6 +5,7 @@ import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.server.resp.diagnostics.HotKeyMonitor;
 import dev.tessaline.server.resp.limits.OperationWindow;
 import dev.tessaline.server.resp.limits.TurnScheduler;
+import dev.tessaline.server.resp.limits.UpdateLimiter;
 import dev.tessaline.server.resp.protocol.ReplyEncoder;
 import dev.tessaline.server.resp.session.RespSettings;
 import dev.tessaline.server.transport.NettyEventLoop;
@@ -18,6 +19,7 @@ public record DataLoop(
         TurnScheduler scheduler,
         PauseDetector pauses,
         OperationWindow window,
+        UpdateLimiter updates,
         RequestPool requestPool,
         ReplyEncoder encoder,
         LatencyRecorder latencies,
@@ -40,6 +42,7 @@ public record DataLoop(
                 new TurnScheduler(eventLoop, clock),
                 new PauseDetector(eventLoop, clock, clusterClock),
                 new OperationWindow(bufferBytes / WINDOW_DIVISOR, settings.requestTimeout(), clock.getTimeNanos()),
+                new UpdateLimiter(settings.requestTimeout()),
                 new RequestPool(),
                 new ReplyEncoder(),
                 new LatencyRecorder(),

@@ -7,6 +7,7 @@ import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.server.resp.connection.KeyCommand.Effect;
 import dev.tessaline.server.resp.connection.PendingCommand.Progress;
+import dev.tessaline.server.resp.limits.UpdateLimiter;
 import dev.tessaline.server.resp.protocol.BufferBudget;
 import dev.tessaline.server.resp.protocol.BufferBudget.Priority;
 import dev.tessaline.server.resp.protocol.Reply;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("NullAway.Init") // parseArguments() sets the references.
 public abstract sealed class KeyOperation extends KeyRequest permits SingleKeyCommand, MultiKeyOperation {
-    /** The writes of a connection that holds less than this part of the buffers get memory like its oldest command. */
+    /** The writes of a connection that leaves this part of the buffers get memory like its oldest command. New commands leave more. */
     private static final int WRITE_PRIORITY_DIVISOR = 4;
 
     ClientConnection connection;
@@ -34,6 +35,11 @@ public abstract sealed class KeyOperation extends KeyRequest permits SingleKeyCo
     private long startNanos;
     /** What the operation holds of the window. It is positive while the coordinator has the operation. */
     private int costBytes;
+
+    /** The part of {@code costBytes} that was added after the start. */
+    private int grownBytes;
+
+    private UpdateLimiter.@Nullable Permit updatePermit;
 
     /** Makes the operation run {@code call} instead of being submitted, and returns the format of its reply. */
     public final ReplyFormat prepareCall(ServiceCall<?> call) {
@@ -138,6 +144,14 @@ public abstract sealed class KeyOperation extends KeyRequest permits SingleKeyCo
         return Progress.STARTED;
     }
 
+    /** Counts an update that has begun towards the limit of its key. */
+    final void acquireUpdatePermit(int argumentBytes) {
+        updatePermit = connection
+                .getAdmission()
+                .getKeyWaiter()
+                .acquirePermit(getRecord().getToken(), getUpdate().isExclusive(), argumentBytes);
+    }
+
     final void submitTo(KeyValueService service, boolean hasKey) {
         if (hasKey) {
             connection.getAdmission().getLoop().hotKeys().countOperation(getRecord(), isWrite());
@@ -160,7 +174,21 @@ public abstract sealed class KeyOperation extends KeyRequest permits SingleKeyCo
     }
 
     private void finish(boolean keyExisted, @Nullable RequestException failure) {
-        connection.getAdmission().finishOperation(isWrite(), costBytes, startNanos, failure);
+        CommandAdmission admission = connection.getAdmission();
+        long keyWaitNanos = getBatchStartNanos() == 0 ? 0 : Math.max(0, getBatchStartNanos() - startNanos);
+        if (grownBytes > 0) {
+            admission.getShare().releaseGrowth(grownBytes);
+            grownBytes = 0;
+        }
+        admission.finishOperation(isWrite(), costBytes, startNanos + keyWaitNanos, failure);
+        if (updatePermit != null) {
+            if (failure == null) {
+                long endNanos = admission.getLoop().scheduler().getRecentNanos();
+                updatePermit.recordSuccess(getUpdatedValueBytes(), keyWaitNanos, endNanos - startNanos - keyWaitNanos);
+            }
+            updatePermit.release();
+            updatePermit = null;
+        }
         costBytes = 0;
         handleOutcome(keyExisted, failure);
     }
@@ -199,6 +227,12 @@ public abstract sealed class KeyOperation extends KeyRequest permits SingleKeyCo
                 .awaitRoom(() -> tryGrow(valueBytes), this::tryAbortWait, getDeadlineNanos(), completion);
     }
 
+    @Override
+    public final boolean tryReserveResultBytes(int valueBytes) {
+        return valueBytes <= getMaxReadBytes()
+                || ((isWrite() || !isOutcomeDiscarded()) && tryReserveValue(valueBytes, Priority.RUNNING));
+    }
+
     /** Lets the running operation read a value of {@code valueBytes}, if the buffers and the window have room now. */
     final boolean tryGrow(int valueBytes) {
         // The failure of a write that may be applied would fail the other requests of its batch too.
@@ -211,6 +245,7 @@ public abstract sealed class KeyOperation extends KeyRequest permits SingleKeyCo
             return false;
         }
         int newCostBytes = admission.getShare().tryGrow(costBytes, valueBytes);
+        grownBytes += Math.max(0, newCostBytes - costBytes);
         costBytes = Math.max(costBytes, newCostBytes);
         return newCostBytes > 0;
     }
@@ -226,7 +261,8 @@ public abstract sealed class KeyOperation extends KeyRequest permits SingleKeyCo
         boolean urgent = oldest
                 || (isWrite()
                         && isRunning()
-                        && account.getUsedBytes() < account.getMaxBytes() / WRITE_PRIORITY_DIVISOR);
+                        && account.getMaxBytes() - account.getUsedBytes()
+                                > account.getMaxBytes() / WRITE_PRIORITY_DIVISOR);
         if (oldest && valueBytes <= RecordBuffer.MAX_REUSED_VALUE_BYTES) {
             setReadBytes(valueBytes);
         } else if (account.tryReserve(

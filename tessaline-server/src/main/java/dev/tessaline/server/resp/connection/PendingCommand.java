@@ -18,6 +18,11 @@ interface PendingCommand {
     /** Tries to start the command, or its next operation. */
     Progress startNextPart(long nowNanos);
 
+    /** Returns false if the command has had its effect, so that it must wait for any time. */
+    default boolean isRefusable() {
+        return true;
+    }
+
     /** Fails a command that has waited too long. */
     void refuse(RequestException cause);
 

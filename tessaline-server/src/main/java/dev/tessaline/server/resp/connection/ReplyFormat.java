@@ -20,6 +20,11 @@ public interface ReplyFormat {
     ReplyFormat RESULT_VALUE =
             (operation, _) -> Reply.ofNullable(operation.getUpdateResult().value());
 
+    /** Returns how many elements the reply may have however small the value is. */
+    default int getRepeatedElementCount() {
+        return 0;
+    }
+
     /** {@code keyExisted} is the argument of {@link KeyRequest#onSuccess}. */
     Reply formatReply(KeyRequest operation, boolean keyExisted);
 }

@@ -1,12 +1,15 @@
 package dev.tessaline.server.resp.connection;
 
-import dev.tessaline.core.replication.KeyState;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.RequestException;
-import dev.tessaline.core.replication.UpdateResult;
 import dev.tessaline.core.runtime.Metrics;
+import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.update.Transaction;
+import dev.tessaline.server.resp.limits.OperationWindow;
 import dev.tessaline.server.resp.limits.ValueSizeEstimator;
 import dev.tessaline.server.resp.protocol.Arguments;
+import dev.tessaline.server.resp.protocol.BufferBudget;
 import dev.tessaline.server.resp.protocol.BufferBudget.Priority;
 import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.protocol.ReplyEncoder;
@@ -26,11 +29,24 @@ public final class SingleKeyCommand extends KeyOperation implements UnansweredCo
 
     private static final int FIRST_VALUE_INDEX = 2;
 
+    /** The size of a reply counts an array each time that it repeats it, so it can far exceed the heap that it takes. */
+    private static final int MAX_REPLY_HEAP_BYTES = 2 * VersionedValue.MAX_VALUE_BYTES;
+
     /** Whether a write that has found no memory for the present value starts again. */
     private enum WriteRestart {
         UNDECIDED,
         REQUESTED,
         IMPOSSIBLE
+    }
+
+    /**
+     * A reply that is built from a value can be far larger than that, and slow to build. So it is formatted only when it is
+     * the next to be written, in the time slice of its connection, and kept only if it has room.
+     */
+    private enum Formatting {
+        NOT_PENDING,
+        PENDING,
+        AWAITING_ROOM
     }
 
     private Command command;
@@ -45,6 +61,16 @@ public final class SingleKeyCommand extends KeyOperation implements UnansweredCo
     /** The size of a value that has exceeded its estimate. */
     private int knownValueBytes;
 
+    /** What the results of a block may need beyond one copy of the value, until that is reserved. */
+    private int unreservedResultBytes;
+
+    /** The size of a reply that has found no room. */
+    private int awaitedReplyBytes;
+
+    /** Whether {@code readBytes} exceeds the budget, for an array that other commands share. A copy needs memory of its own. */
+    private boolean valueOverdrawn;
+
+    private Formatting formatting = Formatting.NOT_PENDING;
     private WriteRestart writeRestart = WriteRestart.UNDECIDED;
     private boolean hasKey;
     private boolean outcomeDiscarded;
@@ -61,13 +87,18 @@ public final class SingleKeyCommand extends KeyOperation implements UnansweredCo
         argumentCount = request.getArgumentCount();
         hasKey = command.keys().hasKeys();
         knownValueBytes = getKind() == Kind.UPDATE ? getUpdate().getPaddedValueBytes() : 0;
+        unreservedResultBytes = getKind() == Kind.UPDATE
+                        && getUpdate() instanceof Transaction block
+                        && block.updates().size() > 1
+                ? Transaction.MAX_FURTHER_RESULT_BYTES
+                : 0;
         complete = false;
         argumentBytes = blockBytes;
         commandBytes = OVERHEAD_BYTES + getRecord().getKeyLength() + blockBytes;
         Arguments arguments = request.getRawArguments();
         for (int index = FIRST_VALUE_INDEX; index < argumentCount; index++) {
             argumentBytes += arguments.getLength(index);
-            commandBytes += HeapPages.getPaddedBytes(arguments.getLength(index));
+            commandBytes += Arguments.OVERHEAD_BYTES + HeapPages.getPaddedBytes(arguments.getLength(index));
         }
         connection.replaceLastRequest(this, commandBytes);
         connection.queueCommand(this, this);
@@ -79,6 +110,13 @@ public final class SingleKeyCommand extends KeyOperation implements UnansweredCo
     @Override
     public Progress startNextPart(long nowNanos) {
         CommandAdmission admission = connection.getAdmission();
+        if (formatting == Formatting.AWAITING_ROOM) {
+            if (!tryFormatReply(Priority.OLDEST)) {
+                return Progress.AWAITING_ROOM;
+            }
+            admission.removeCommand(this);
+            return Progress.STARTED;
+        }
         KeyValueService service = admission.findService();
         if (service == null) {
             return Progress.AWAITING_CLUSTER;
@@ -101,25 +139,54 @@ public final class SingleKeyCommand extends KeyOperation implements UnansweredCo
             memoryBytes = Math.max(sizes.getHighBytes(), knownValueBytes);
             valueBytes = Math.max(sizes.getMeanBytes(), knownValueBytes);
         }
+        boolean update = getKind() == Kind.UPDATE;
+        if (update) {
+            if (!admission.tryPassUpdateLimit(getRecord().getToken()) || !tryReserveResults()) {
+                return Progress.AWAITING_ROOM;
+            }
+            if (valueBytes < OperationWindow.MIN_LARGE_TRANSFER_BYTES
+                    && !admission.getLoop().updates().needsTransfer(getRecord().getToken())) {
+                valueBytes = 0;
+            }
+        }
         if (!tryReserveValue(memoryBytes, Priority.OLDEST)) {
             return Progress.AWAITING_ROOM;
         }
         Progress progress = tryBegin(service, argumentBytes + valueBytes, arrivalNanos, nowNanos);
         if (progress == Progress.STARTED) {
+            if (update) {
+                acquireUpdatePermit(argumentBytes);
+            }
             admission.removeCommand(this);
             submitTo(service, hasKey);
         }
         return progress;
     }
 
+    private boolean tryReserveResults() {
+        if (unreservedResultBytes > 0
+                && connection
+                        .getAccount()
+                        .tryReserve(unreservedResultBytes, isOldest() ? Priority.OLDEST : Priority.PIPELINED)) {
+            commandBytes += unreservedResultBytes;
+            unreservedResultBytes = 0;
+        }
+        return unreservedResultBytes == 0;
+    }
+
+    @Override
+    public boolean isRefusable() {
+        return formatting == Formatting.NOT_PENDING || !isWrite();
+    }
+
     @Override
     public long getCountedWaitNanos(KeyValueService service, long nowNanos) {
-        return getCountedWaitNanos(service, arrivalNanos, nowNanos);
+        return formatting == Formatting.NOT_PENDING ? getCountedWaitNanos(service, arrivalNanos, nowNanos) : 0;
     }
 
     @Override
     public boolean canUndoLaterWrite() {
-        return getEffect() == KeyCommand.Effect.WRITE;
+        return getEffect() == KeyCommand.Effect.WRITE && formatting == Formatting.NOT_PENDING;
     }
 
     @Override
@@ -156,7 +223,7 @@ public final class SingleKeyCommand extends KeyOperation implements UnansweredCo
             releaseValues();
         } else if (failure == null) {
             if (isRepeatableRead()) {
-                completeRead(keyExisted);
+                completeRead();
             } else {
                 completeUnrepeatable(keyExisted);
             }
@@ -170,44 +237,86 @@ public final class SingleKeyCommand extends KeyOperation implements UnansweredCo
         }
     }
 
-    private void completeRead(boolean keyExisted) {
-        int resultBytes = getValueLength();
-        connection.getSession().valueSizes.recordValue(resultBytes);
-        if (!repliesWithValue()) {
-            reply = formatReply(keyExisted);
-            resultBytes = (int) ReplyEncoder.getMaxSizeBytes(reply);
-            getRecord().setAbsent();
-        }
+    private void completeRead() {
+        int valueBytes = getValueLength();
+        connection.getSession().valueSizes.recordValue(valueBytes);
         // A read that shared the query of another one has had no chance to reserve memory for the value.
-        if (!tryReserveValue(resultBytes, Priority.RUNNING) && connection.tryRestartReads(this)) {
-            knownValueBytes = resultBytes;
+        valueOverdrawn = !tryReserveValue(valueBytes, Priority.RUNNING);
+        if (valueOverdrawn && connection.tryRestartReads(this)) {
+            knownValueBytes = valueBytes;
             return;
         }
-        setReadBytes(Math.max(resultBytes, getRecord().getValueBytes().length));
-        complete = true;
+        setReadBytes(Math.max(valueBytes, getRecord().getValueBytes().length));
+        if (repliesWithValue()) {
+            complete = true;
+        } else {
+            formatting = Formatting.PENDING;
+        }
     }
 
-    /** The reply is counted even beyond the budget, which the coordinator exceeds by the values of one batch at most. */
+    /** A result is counted even beyond the budget. The coordinator has reserved it, unless it shares its array with another. */
     private void completeUnrepeatable(boolean keyExisted) {
-        Reply result = formatReply(keyExisted);
         if (getKind() == Kind.UPDATE) {
-            connection.getSession().valueSizes.recordValue(estimateUpdatedValueBytes(getUpdateResult()));
-            releaseUpdate();
+            connection.getSession().valueSizes.recordValue(Math.max(knownValueBytes, getUpdatedValueBytes()));
+            byte[] results = getUpdateResult().value();
+            if (results != null && getUpdate() instanceof Transaction) {
+                setReadBytes(results.length);
+                formatting = Formatting.PENDING;
+                return;
+            }
         }
+        Reply result = formatReply(keyExisted);
+        releaseUpdate();
         setReadBytes(result instanceof Reply.Encoded ? 0 : (int) ReplyEncoder.getMaxSizeBytes(result));
         reply = result;
         complete = true;
     }
 
-    private int estimateUpdatedValueBytes(UpdateResult result) {
-        KeyState state = result.newState();
-        byte[] value = result.value() != null || state == null ? result.value() : state.getValue();
-        return Math.max(knownValueBytes, value == null ? 0 : value.length);
+    @Override
+    public boolean hasUnformattedReply() {
+        return formatting == Formatting.PENDING;
+    }
+
+    @Override
+    public void formatPendingReply() {
+        if (!tryFormatReply(Priority.RUNNING)) {
+            formatting = Formatting.AWAITING_ROOM;
+            connection.getAdmission().requeueOldest(this);
+        }
+    }
+
+    /** A reply without room is dropped, so a loop holds at most one outside the budget. */
+    private boolean tryFormatReply(Priority priorityIfOldest) {
+        Reply result = formatting == Formatting.PENDING ? formatReply(false) : null;
+        if (result != null) {
+            awaitedReplyBytes = measureReply(result);
+        }
+        boolean oldest = isOldest();
+        int missingBytes = oldest && awaitedReplyBytes <= RecordBuffer.MAX_REUSED_VALUE_BYTES
+                ? 0
+                : Math.max(0, awaitedReplyBytes - (valueOverdrawn ? 0 : readBytes));
+        BufferBudget.Account account = connection.getAccount();
+        if (missingBytes > 0 && !account.tryReserve(missingBytes, oldest ? priorityIfOldest : Priority.PIPELINED)) {
+            return false;
+        }
+        reply = result != null ? result : formatReply(false);
+        setReadBytes(result != null ? awaitedReplyBytes : measureReply(reply));
+        account.release(missingBytes);
+        getRecord().setAbsent();
+        releaseUpdate();
+        formatting = Formatting.NOT_PENDING;
+        complete = true;
+        return true;
+    }
+
+    private static int measureReply(Reply result) {
+        return (int) Math.min(ReplyEncoder.getMaxSizeBytes(result), MAX_REPLY_HEAP_BYTES);
     }
 
     @Override
     public void refuse(RequestException cause) {
         releaseValues();
+        formatting = Formatting.NOT_PENDING;
         reply = Reply.ofFailure(cause);
         complete = true;
     }
@@ -288,6 +397,7 @@ public final class SingleKeyCommand extends KeyOperation implements UnansweredCo
 
     private void discardOutcome() {
         reply = null;
+        formatting = Formatting.NOT_PENDING;
         outcomeDiscarded = isRunning();
         if (!outcomeDiscarded) {
             releaseValues();

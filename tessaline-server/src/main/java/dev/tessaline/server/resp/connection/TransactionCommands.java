@@ -2,10 +2,12 @@ package dev.tessaline.server.resp.connection;
 
 import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.KeyRequest;
+import dev.tessaline.core.replication.KeyState;
 import dev.tessaline.core.replication.KeyUpdate;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.Revision;
 import dev.tessaline.core.replication.UpdateResult;
+import dev.tessaline.core.replication.UpdateTime;
 import dev.tessaline.core.replication.command.ChangeExpiry;
 import dev.tessaline.core.replication.command.Condition;
 import dev.tessaline.core.replication.command.ConditionalSet;
@@ -14,6 +16,7 @@ import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.TimeBounds;
+import dev.tessaline.core.update.ProjectedRead;
 import dev.tessaline.core.update.ReadFields;
 import dev.tessaline.core.update.ReadKey;
 import dev.tessaline.core.update.Transaction;
@@ -22,11 +25,13 @@ import dev.tessaline.server.resp.connection.Command.Category;
 import dev.tessaline.server.resp.connection.Command.KeyLayout;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
+import dev.tessaline.server.resp.protocol.ReplyEncoder;
 import dev.tessaline.server.resp.session.TransactionState;
 import dev.tessaline.server.resp.session.TransactionState.Step;
 import dev.tessaline.server.resp.session.TransactionState.Watch;
 import dev.tessaline.server.resp.slots.Redirector;
 import java.util.Arrays;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -49,6 +54,15 @@ public final class TransactionCommands {
 
     private static final int STEP_OVERHEAD_BYTES = 128;
     private static final long ARGUMENT_OVERHEAD_BYTES = 32;
+    /** An empty bulk string has this many bytes in a reply. */
+    private static final int MIN_ELEMENT_BYTES = 6;
+
+    /** The record of a smaller value is no larger than most replies. */
+    private static final int MIN_PROJECTED_VALUE_BYTES = 64;
+
+    /** A larger reply is not encoded in order to compare it with the record. */
+    private static final int MAX_PROJECTED_REPLY_BYTES = 2 << 20;
+
     private static final Reply QUEUED = Reply.ofStatus("QUEUED");
 
     /** Stands for a command whose arguments are invalid. */
@@ -236,6 +250,8 @@ public final class TransactionCommands {
             request.complete(Reply.ofError("EXECABORT Transaction discarded because its WATCH has failed."));
         } else if (key == null) {
             request.complete(Reply.ofArray());
+        } else if (repeatsTooManyElements(block.getSteps())) {
+            request.complete(Reply.ofError("ERR " + Transaction.LARGE_RESULTS_MESSAGE));
         } else {
             List<Step> steps = block.getSteps();
             var transaction = new Transaction(
@@ -246,10 +262,18 @@ public final class TransactionCommands {
                     request,
                     key,
                     transaction,
-                    block.getSizeBytes() + (steps.size() > 1 ? Transaction.MAX_FURTHER_RESULT_BYTES : 0),
+                    block.getSizeBytes(),
                     (operation, _) -> formatResults(steps, operation.getUpdateResult()));
         }
         block.clear();
+    }
+
+    /** The transaction measures the records in its results, and cannot see that a reply repeats their fields. */
+    private static boolean repeatsTooManyElements(List<Step> steps) {
+        IntSummaryStatistics counts =
+                steps.stream().mapToInt(Step::repeatedElementCount).summaryStatistics();
+        return (counts.getSum() - Math.max(0, counts.getMax())) * MIN_ELEMENT_BYTES
+                > Transaction.MAX_FURTHER_RESULT_BYTES;
     }
 
     private static SingleKeyCommand submitUpdate(
@@ -268,14 +292,17 @@ public final class TransactionCommands {
         try {
             format = definition.parser().parseOperation(request, 1, operation);
         } catch (CommandException refusal) {
-            return new Step(NO_CHANGE, _ -> refusal.toReply());
+            return new Step(NO_CHANGE, 0, _ -> refusal.toReply());
         }
         if (operation.findServiceCall() != null) {
             throw refuseInBlock(definition.name());
         }
+        boolean resp3 = request.getSession().resp3;
         KeyUpdate update = switch (operation.getKind()) {
             case GET ->
-                format instanceof PartialReadFormat partial ? new ReadFields(partial.fieldNames()) : ReadKey.RECORD;
+                format instanceof PartialReadFormat partial
+                        ? new ReadFields(partial.fieldNames())
+                        : (ProjectedRead) (state, time) -> encodeSmallReply(format, resp3, state, time);
             case SET ->
                 new ConditionalSet(operation.getRecord().toValue(), Condition.ALWAYS, operation.getExpiry(), false);
             case DELETE -> Delete.UNCONDITIONAL;
@@ -286,10 +313,28 @@ public final class TransactionCommands {
             request.checkKeyWritable(1);
         }
         boolean returnsArray = definition.aggregation() == KeyCommand.Aggregation.VALUES;
-        return new Step(update, result -> {
+        return new Step(update, format.getRepeatedElementCount(), result -> {
             Reply reply = formatResult(update, format, result);
             return returnsArray ? Reply.ofArray(reply) : reply;
         });
+    }
+
+    /** Returns the reply of a read of {@code state}, or null unless that is smaller than the value. */
+    private static byte @Nullable [] encodeSmallReply(
+            ReplyFormat format, boolean resp3, KeyState state, UpdateTime time) {
+        byte[] value = state.getValue();
+        if (value == null || value.length < MIN_PROJECTED_VALUE_BYTES) {
+            return null;
+        }
+        var operation = new MultiKeyOperation();
+        operation.getRecord().setRecord(state.toRecord());
+        operation.setReadTime(TimeBounds.ofExact(time.getMicros()));
+        Reply reply = format.formatReply(operation, false);
+        if (ReplyEncoder.getMaxSizeBytes(reply) > MAX_PROJECTED_REPLY_BYTES) {
+            return null;
+        }
+        byte[] encoded = ReplyEncoder.encodeReply(reply, resp3);
+        return encoded.length < value.length ? encoded : null;
     }
 
     private static Reply formatResults(List<Step> steps, UpdateResult result) {
@@ -307,9 +352,13 @@ public final class TransactionCommands {
         if (error != null) {
             return Reply.ofFailure(error);
         }
+        byte[] encoded = update instanceof ProjectedRead ? ProjectedRead.findProjection(result) : null;
+        if (encoded != null) {
+            return new Reply.Encoded(encoded, encoded);
+        }
         var operation = new MultiKeyOperation();
         operation.setUpdateResult(result);
-        if (update == ReadKey.RECORD || update instanceof ReadFields) {
+        if (update instanceof ProjectedRead || update instanceof ReadFields) {
             operation.getRecord().setRecord(VersionedValue.decode(createReader(result)));
             operation.setReadTime(TimeBounds.ofExact(result.number()));
         }

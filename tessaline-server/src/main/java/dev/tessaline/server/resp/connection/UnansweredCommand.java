@@ -11,6 +11,14 @@ sealed interface UnansweredCommand permits Request, SingleKeyCommand {
 
     boolean isComplete();
 
+    /** Returns whether the command has its result, and completes with {@link #formatPendingReply} once it is the oldest. */
+    default boolean hasUnformattedReply() {
+        return false;
+    }
+
+    /** Completes the command, or queues it for the memory of its reply. */
+    default void formatPendingReply() {}
+
     /** Reads what {@link #writeReply} needs into the processor's cache, and returns a meaningless number. */
     default int prefetchReply() {
         return 0;

@@ -24,7 +24,7 @@ public final class OperationWindow {
     /** An operation does not wait for others that cost this many times as much. */
     private static final int OVERTAKING_COST_RATIO = 4;
 
-    private static final int MIN_LARGE_TRANSFER_BYTES = 1 << 20;
+    public static final int MIN_LARGE_TRANSFER_BYTES = 1 << 20;
 
     private record LargeOperation(int costBytes, int transferBytes) {}
 
@@ -34,6 +34,9 @@ public final class OperationWindow {
     private long usedBytes;
     /** The real bytes of the large operations that run or are among {@code waiters}. */
     private long largeBytes;
+
+    /** The part of {@code usedBytes} by which operations have grown since their start. */
+    private long grownBytes;
 
     private long totalLeadingBytes;
     private int leadingOperationCount;
@@ -153,7 +156,10 @@ public final class OperationWindow {
         /** Returns the new cost of a running operation of {@code costBytes} that has found a larger value, or 0 if it has to wait. */
         public int tryGrow(int costBytes, int transferBytes) {
             int newCostBytes = Math.max(costBytes, computeCostBytes(transferBytes));
-            if (newCostBytes > costBytes && usedBytes - costBytes >= 3 * controller.getWindowBytes()) {
+            // If none has grown, the operations that fill the window may all be waiting for the key of this one.
+            if (newCostBytes > costBytes
+                    && usedBytes - costBytes >= 3 * controller.getWindowBytes()
+                    && grownBytes > 0) {
                 return 0;
             }
             // After a refusal, most reads start again with a new deadline. One that cannot asks again, and then
@@ -168,6 +174,7 @@ public final class OperationWindow {
                 addLargeOperation(newCostBytes, exceedsLimit ? 0 : transferBytes);
             }
             addHeldBytes(newCostBytes - costBytes);
+            grownBytes += newCostBytes - costBytes;
             return newCostBytes;
         }
 
@@ -187,6 +194,11 @@ public final class OperationWindow {
         /** Measures a successful operation. Call it before {@link #release}. */
         public void recordLatency(boolean write, int costBytes, long startNanos, long nowNanos) {
             controller.recordOperation(write, costBytes, usedBytes, startNanos, nowNanos);
+        }
+
+        /** Notes the end of an operation whose cost {@link #tryGrow} has raised by {@code byteCount}. Its release follows. */
+        public void releaseGrowth(int byteCount) {
+            grownBytes -= byteCount;
         }
 
         public void release(int costBytes) {

@@ -20,7 +20,7 @@ public final class ReplyEncoder {
         return new Reply.Encoded(encodeReply(reply, false), encodeReply(reply, true));
     }
 
-    static byte[] encodeReply(Reply reply, boolean resp3) {
+    public static byte[] encodeReply(Reply reply, boolean resp3) {
         ReplyEncoder encoder = new ReplyEncoder();
         encoder.writeReply(reply, resp3);
         return encoder.copyOutput();

@@ -7,9 +7,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.nio.AbstractNioChannel;
+import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /**
  * Serializes the replies of one connection and passes them to its channel no faster than the client reads them. The rest waits in a
@@ -19,13 +19,17 @@ import org.jspecify.annotations.Nullable;
 public final class ReplyWriter {
     private static final int MAX_CHUNKS_PER_FLUSH = 8;
     private static final int MAX_COPIED_PAYLOAD_BYTES = 4 << 10;
+    private static final int AGGREGATE_HEADER_BYTES = 8;
 
     private final Channel channel;
     private final ReplyEncoder encoder;
     private final ReplyBacklog backlog;
     private final int chunkBytes;
     private long writtenBytes;
-    private @Nullable Iterator<Reply> unwrittenElements;
+
+    /** The rest of each aggregate that has begun, with the innermost last. */
+    private final List<Iterator<Reply>> unwrittenElements = new ArrayList<>(0);
+
     private boolean resp3;
     private boolean progressed;
 
@@ -50,8 +54,7 @@ public final class ReplyWriter {
     /** Appends a reply, or only its start if it has many elements; see {@link #continueReply}. */
     public void writeReply(Reply reply) {
         if (reply instanceof Reply.Aggregate aggregate) {
-            encoder.writeAggregateHeader(aggregate, resp3);
-            unwrittenElements = aggregate.elements().iterator();
+            beginAggregate(aggregate);
             continueReply();
         } else {
             writeWholeReply(reply);
@@ -76,21 +79,37 @@ public final class ReplyWriter {
     }
 
     public boolean hasPartialReply() {
-        return unwrittenElements != null;
+        return !unwrittenElements.isEmpty();
     }
 
     /** Appends about one more chunk of the partial reply. */
     public void continueReply() {
-        Iterator<Reply> elements = Objects.requireNonNull(unwrittenElements);
         long appendedBytes = 0;
-        while (elements.hasNext() && appendedBytes < chunkBytes) {
-            Reply element = elements.next();
-            writeWholeReply(element);
-            appendedBytes += ReplyEncoder.getMaxSizeBytes(element);
+        while (hasPartialReply()) {
+            Iterator<Reply> elements = unwrittenElements.getLast();
+            if (!elements.hasNext()) {
+                unwrittenElements.removeLast();
+            } else if (appendedBytes >= chunkBytes) {
+                return;
+            } else {
+                appendedBytes += writeElement(elements.next());
+            }
         }
-        if (!elements.hasNext()) {
-            unwrittenElements = null;
+    }
+
+    /** Returns about how many bytes it has appended. */
+    private long writeElement(Reply element) {
+        if (element instanceof Reply.Aggregate aggregate) {
+            beginAggregate(aggregate);
+            return AGGREGATE_HEADER_BYTES;
         }
+        writeWholeReply(element);
+        return ReplyEncoder.getMaxSizeBytes(element);
+    }
+
+    private void beginAggregate(Reply.Aggregate aggregate) {
+        encoder.writeAggregateHeader(aggregate, resp3);
+        unwrittenElements.add(aggregate.elements().iterator());
     }
 
     private void writeWholeReply(Reply reply) {
@@ -147,7 +166,7 @@ public final class ReplyWriter {
 
     public void discardBacklog() {
         backlog.close();
-        unwrittenElements = null;
+        unwrittenElements.clear();
     }
 
     /** Frees the capacity that the backlog needed earlier. */

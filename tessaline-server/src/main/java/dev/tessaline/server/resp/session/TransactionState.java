@@ -30,7 +30,7 @@ public final class TransactionState {
     private @Nullable Watch watch;
 
     /** A queued command. {@code format} also gets a result that is an error. */
-    public record Step(KeyUpdate update, Function<UpdateResult, Reply> format) {}
+    public record Step(KeyUpdate update, int repeatedElementCount, Function<UpdateResult, Reply> format) {}
 
     /** The outcome of a WATCH. */
     public static final class Watch {

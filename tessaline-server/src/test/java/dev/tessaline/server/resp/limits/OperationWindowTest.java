@@ -34,6 +34,21 @@ class OperationWindowTest {
         assertThat(model.getMaxOperationLatency()).isLessThan(BottleneckModel.TIMEOUT.dividedBy(3));
     }
 
+    /** The others may all be waiting for its key. */
+    @Test
+    void oneOperationGrowsInAWindowThatHasShrunk() {
+        var window = new OperationWindow(64 << 20, BottleneckModel.TIMEOUT, 0);
+        OperationWindow.Share share = window.openShare(() -> {});
+        int costBytes = share.tryAcquire(0);
+        while (share.tryAcquire(0) > 0) {}
+        for (long seconds = 1; window.getSizeBytes() > WindowController.MIN_WINDOW_BYTES; seconds++) {
+            share.recordLatency(true, costBytes, 0, Duration.ofSeconds(seconds).toNanos());
+        }
+
+        assertThat(share.tryGrow(costBytes, 100_000)).isGreaterThan(costBytes);
+        assertThat(share.tryGrow(costBytes, 100_000)).isZero();
+    }
+
     @Test
     void carriesAHighRateAfterTheRoundTripGrows() {
         model.setNetwork(100_000_000, Duration.ofMillis(1));
