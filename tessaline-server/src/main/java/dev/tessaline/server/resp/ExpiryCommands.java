@@ -7,13 +7,17 @@ import dev.tessaline.core.replication.KeyUpdate;
 import dev.tessaline.core.replication.command.ChangeExpiry;
 import dev.tessaline.server.resp.connection.ExpiryOption;
 import dev.tessaline.server.resp.connection.KeyCommand;
+import dev.tessaline.server.resp.connection.KeyOperation;
 import dev.tessaline.server.resp.connection.ReplyFormat;
 import dev.tessaline.server.resp.connection.Request;
 import dev.tessaline.server.resp.protocol.CommandException;
+import dev.tessaline.server.resp.protocol.Reply;
 import java.util.List;
 
 /** The commands that change the expiry of a key. */
 final class ExpiryCommands {
+    private static final KeyUpdate READ_STRING = new ChangeExpiry(Expiry.NONE, ChangeExpiry.NEVER, true);
+
     private ExpiryCommands() {}
 
     static List<KeyCommand> getCommands() {
@@ -23,7 +27,11 @@ final class ExpiryCommands {
                 defineExpire("expireat", ExpiryOption.EXAT),
                 defineExpire("pexpireat", ExpiryOption.PXAT),
                 defineUpdate("persist", 2, ReplyFormat.NUMBER, _ -> createPersist(false)),
-                defineUpdate("getex", -2, ReplyFormat.RESULT_VALUE, ExpiryCommands::parseGetEx));
+                new KeyCommand(
+                        "getex",
+                        -2,
+                        KeyCommand.Effect.WRITE,
+                        (request, _, operation) -> prepareGetEx(request, operation)));
     }
 
     private static KeyCommand defineExpire(String name, ExpiryOption option) {
@@ -58,18 +66,24 @@ final class ExpiryCommands {
     }
 
     /** {@code GETEX key [EX n | PX n | EXAT n | PXAT n | PERSIST]}. Without an option it is a GET. */
-    private static KeyUpdate parseGetEx(Request request) {
+    private static ReplyFormat prepareGetEx(Request request, KeyOperation operation) {
         int optionCount = request.getArgumentCount() - 2;
-        if (optionCount == 0) {
-            return new ChangeExpiry(Expiry.NONE, ChangeExpiry.NEVER, true);
-        }
-        if (optionCount == 1 && request.getKeyword(2).equals("persist")) {
-            return createPersist(true);
+        if (optionCount == 0 || (optionCount == 1 && request.getKeyword(2).equals("persist"))) {
+            operation.prepareUpdate(optionCount == 0 ? READ_STRING : createPersist(true));
+            return ReplyFormat.RESULT_VALUE;
         }
         ExpiryOption option = ExpiryOption.findOption(request.getRawArguments(), 2);
         if (option == null || optionCount != 2) {
             throw CommandException.createSyntaxError();
         }
-        return new ChangeExpiry(option.parseExpiry(request, 3), 0, true);
+        try {
+            operation.prepareUpdate(new ChangeExpiry(option.parseExpiry(request, 3), 0, true));
+            return ReplyFormat.RESULT_VALUE;
+        } catch (CommandException invalidTime) {
+            // As in Redis, an absent key and a wrong type take precedence over an invalid time.
+            Reply error = invalidTime.toReply();
+            operation.prepareUpdate(READ_STRING);
+            return (finished, _) -> finished.getUpdateResult().value() == null ? Reply.ofNullable(null) : error;
+        }
     }
 }
