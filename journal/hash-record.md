@@ -18,7 +18,7 @@ repair and storage never look inside it. The options below were compared by argu
 | How many floors? | One per field, one for all other names, and the key's, which is at least all of them. | With the key's floor alone, a report at time 10 would drop another sensor's at 9. |
 | Ties | The higher value wins. | The first design stored a hash per field. The coordinator has both values, and a deleted field wins every tie, so that is not needed. |
 | Deleted fields | Markers of 8 KiB at most. Evicting one raises the floor for unknown names. | Unbounded markers would fill a hash that is used as a set. Dropping them silently would revive fields. |
-| The last field is deleted | That counts as a `DEL`, as it does in Redis. | The first design had a header flag for an empty hash, which keeps the floors of single fields. Every read, scan, key count and purge would have had to treat that value as absent. The price of the choice: a report of another field from before that `HDEL` is ignored too. |
+| The last field is deleted | That counts as a `DEL`, as it does in Redis. | The first design had a header flag for an empty hash, which keeps the floors of single fields. Every read, scan, key count and purge would have had to treat that value as absent. The price of the choice: a report of another field from before that `HDEL` is ignored too. [That was a bug](bugs/bug-hdel-hides-reports-of-other-fields.md), so the tombstone now keeps the floors. |
 | `SETNEWER` on a hash | It replaces the hash if it is above the key's floor. | `WRONGTYPE` would need a query before every report. Replicas merge a blind store by its version alone, so they converge only if the type has no part in the order. |
 
 A field has a floor beside its event time because jobs need both: an import restores a deleted field with its old event

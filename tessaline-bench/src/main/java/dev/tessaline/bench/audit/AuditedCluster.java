@@ -199,6 +199,7 @@ final class AuditedCluster {
     /** From now on, {@link #expectServed} accepts the refusal of a command that needs the new feature level. */
     void beginUpgrade() {
         upgrading = true;
+        recording.getHashKeys().recordUpgrade();
     }
 
     void expectServedWithoutFault() throws IOException, InterruptedException {

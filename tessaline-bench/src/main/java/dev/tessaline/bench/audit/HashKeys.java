@@ -22,6 +22,8 @@ final class HashKeys {
     private final List<HashKey> activeKeys = new ArrayList<>();
     private final Map<String, Map<String, Long>> resultCounts = new TreeMap<>();
 
+    private boolean upgrade;
+
     HashKeys(LongSupplier clockMillis) {
         this.clockMillis = clockMillis;
     }
@@ -37,6 +39,15 @@ final class HashKeys {
             allKeys.add(activeKeys.getLast());
         }
         return activeKeys.get(chooseBelow(ACTIVE_KEY_COUNT));
+    }
+
+    /** Notes that some calls run on an earlier release. */
+    synchronized void recordUpgrade() {
+        upgrade = true;
+    }
+
+    synchronized boolean includesUpgrade() {
+        return upgrade;
     }
 
     synchronized List<HashKey> getKeys() {

@@ -107,7 +107,9 @@ final class Verdict {
             recording.addViolation("a report of a hash key was refused although its floor is correct");
         }
         List<String> violations = hashKeys.getKeys().parallelStream()
-                .flatMap(key -> Stream.of(key.history().checkLinearizability(maxSkewMillis + MAX_WRITE_LEAD_MILLIS))
+                .flatMap(key -> Stream.of(key.history()
+                                .checkLinearizability(
+                                        maxSkewMillis + MAX_WRITE_LEAD_MILLIS, hashKeys.includesUpgrade()))
                         .filter(verdict -> !verdict.isLinearizable())
                         .map(verdict ->
                                 "key %s is %s: %s".formatted(key.name(), verdict.kind(), verdict.description())))

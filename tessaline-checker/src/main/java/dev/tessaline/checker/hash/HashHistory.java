@@ -70,8 +70,13 @@ public final class HashHistory {
     }
 
     /** Checks the history so far. No write had a cluster time that was more than {@code maxLeadMillis} ahead of the clock. */
-    public synchronized Verdict checkLinearizability(long maxLeadMillis) {
-        Verdict verdict = new HashSearch(calls, maxLeadMillis).findOrder();
+    public Verdict checkLinearizability(long maxLeadMillis) {
+        return checkLinearizability(maxLeadMillis, false);
+    }
+
+    /** With {@code includesLevel5}, a call may also follow the rules of release 0.7.0, as it does during an upgrade. */
+    public synchronized Verdict checkLinearizability(long maxLeadMillis, boolean includesLevel5) {
+        Verdict verdict = new HashSearch(calls, maxLeadMillis, includesLevel5).findOrder();
         return verdict.isLinearizable()
                 ? verdict
                 : new Verdict(

@@ -32,6 +32,7 @@ final class HashSearch {
     private final int[] predecessorIndexes;
 
     private final long maxLeadMillis;
+    private final boolean includesLevel5;
     private final Map<Configuration, List<BitSet>> visitedUncertainCalls = new HashMap<>();
     private final PriorityQueue<Node> openNodes = new PriorityQueue<>(
             Comparator.comparingInt(Node::uncertainCount).thenComparingInt(node -> -node.firstIndex));
@@ -41,7 +42,8 @@ final class HashSearch {
     /** {@code firstIndex} is that of the first call that is not done. */
     private record Node(BitSet doneCalls, HashState state, int firstIndex, int uncertainCount) {}
 
-    HashSearch(List<HashCall> history, long maxLeadMillis) {
+    HashSearch(List<HashCall> history, long maxLeadMillis, boolean includesLevel5) {
+        this.includesLevel5 = includesLevel5;
         this.maxLeadMillis = maxLeadMillis;
         calls = history.stream()
                 .filter(call -> !call.refused && !isUnusedWatch(call, history))
@@ -107,8 +109,8 @@ final class HashSearch {
     /** Returns whether the state admits the reply of the call. */
     private boolean tryExecuteCall(Node node, int index) {
         HashCall call = calls.get(index);
-        var specification =
-                new HashSpecification(call.reply == null ? Long.MAX_VALUE : call.replyTimeMillis + maxLeadMillis);
+        var specification = new HashSpecification(
+                call.reply == null ? Long.MAX_VALUE : call.replyTimeMillis + maxLeadMillis, includesLevel5);
         List<HashState> states = specification.listSuccessors(node.state, call.command, call.reply);
         var doneCalls = (BitSet) node.doneCalls.clone();
         doneCalls.set(index);

@@ -11,14 +11,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The sequential specification of one call. It can have several results, because the history does not have cluster time.
  *
  * @param maxWriteTimeMillis bounds the cluster time of every write that can precede the call
+ * @param includesLevel5 whether the cluster may be at feature level 5, where an HDEL that leaves no field, and every
+ *     expiry that has passed, may count as a DEL
  */
-record HashSpecification(long maxWriteTimeMillis) {
+record HashSpecification(long maxWriteTimeMillis, boolean includesLevel5) {
     private record Result(HashReply reply, List<HashState> states) {
         Result(HashReply reply, HashState state) {
             this(reply, List.of(state));
@@ -34,11 +37,21 @@ record HashSpecification(long maxWriteTimeMillis) {
         if (command instanceof Block block) {
             return listBlockSuccessors(state, block, reply);
         }
+        return listStepSuccessors(state, command, reply, Long.MAX_VALUE);
+    }
+
+    /** {@code reportTimeMillis} is the event time of the last report before {@code command} in its block. */
+    private List<HashState> listStepSuccessors(
+            HashState state, HashCommand command, @Nullable HashReply reply, long reportTimeMillis) {
         if (reply == Status.WRONG_FLOOR && command instanceof ReportFields) {
             return List.of(state);
         }
-        Result result = executeCommand(state, command);
-        return reply == null || reply.equals(result.reply) ? result.states : List.of();
+        boolean hasOnlyMarkers = !state.hasValue() && !state.fields().isEmpty();
+        return (includesLevel5 && hasOnlyMarkers ? Stream.of(state, state.replaceKey(false)) : Stream.of(state))
+                .map(present -> executeCommand(present, command, reportTimeMillis))
+                .filter(result -> reply == null || reply.equals(result.reply))
+                .flatMap(result -> result.states.stream())
+                .toList();
     }
 
     private List<HashState> listBlockSuccessors(HashState state, Block block, @Nullable HashReply reply) {
@@ -48,21 +61,23 @@ record HashSpecification(long maxWriteTimeMillis) {
             return List.of();
         }
         List<HashState> states = List.of(state);
+        long lastReportTimeMillis = Long.MAX_VALUE;
         for (int index = 0; index < block.commands().size(); index++) {
             HashCommand command = block.commands().get(index);
             HashReply commandReply = reply == null ? null : replies.get(index);
+            long reportTimeMillis = lastReportTimeMillis;
             states = states.stream()
-                    .flatMap(present -> listSuccessors(present, command, commandReply).stream())
+                    .flatMap(present -> listStepSuccessors(present, command, commandReply, reportTimeMillis).stream())
                     .distinct()
                     .toList();
         }
         return states;
     }
 
-    private Result executeCommand(HashState state, HashCommand command) {
+    private Result executeCommand(HashState state, HashCommand command, long reportTimeMillis) {
         return switch (command) {
             case HashCommand.ReadExpiry _ -> new Result(state.hasValue() ? state.expiresAtMillis() : -2, state);
-            case Expire expire -> executeExpire(state, expire);
+            case Expire expire -> executeExpire(state, expire, reportTimeMillis);
             case HashCommand.Persist _ ->
                 state.expiresAtMillis() == NO_TIME ? new Result(0, state) : new Result(1, state.withExpiry(NO_TIME));
             case HashCommand.Delete _ -> new Result(state.hasValue() ? 1 : 0, state.replaceKey(false));
@@ -122,8 +137,8 @@ record HashSpecification(long maxWriteTimeMillis) {
         return new Result(Status.OK, states);
     }
 
-    /** An expiry that has passed counts as a DEL. */
-    private static Result executeExpire(HashState state, Expire expire) {
+    /** An expiry that has passed counts as a DEL, unless it is later than the report before it in its block. */
+    private Result executeExpire(HashState state, Expire expire, long reportTimeMillis) {
         long newMillis = expire.expiresAtMillis();
         long oldMillis = state.expiresAtMillis();
         boolean satisfied = switch (expire.condition()) {
@@ -140,7 +155,10 @@ record HashSpecification(long maxWriteTimeMillis) {
         if (newMillis > HashCommand.MAX_PAST_MILLIS) {
             states.add(state.withExpiry(newMillis));
         }
-        if (newMillis < HashCommand.MIN_FUTURE_MILLIS) {
+        if (newMillis < HashCommand.MIN_FUTURE_MILLIS && newMillis > reportTimeMillis) {
+            states.add(state.expireKey());
+        }
+        if (newMillis < HashCommand.MIN_FUTURE_MILLIS && (newMillis <= reportTimeMillis || includesLevel5)) {
             states.add(state.replaceKey(false));
         }
         return new Result(new HashReply.Numeric(1), states);

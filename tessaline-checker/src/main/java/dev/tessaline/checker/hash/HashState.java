@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The state of one key. Immutable. A floor is the event time up to which reports are ignored. The history does not have
  * the cluster time of a write, so these floors are lower bounds: a write raises them to {@link HashCommand#MAX_PAST_MILLIS}.
  *
- * @param fields those with a value, and the deleted ones of a hash that exists
+ * @param fields those with a value, and those that HDEL has named since the key was last replaced
  * @param otherFloorMillis the floor of the names that {@code fields} lacks
  * @param permanent whether the key has held a report, so that its floor is never forgotten
  * @param validWatchIds the WATCH commands since the last change
@@ -33,7 +33,7 @@ record HashState(
     record Field(@Nullable String value, long floorMillis, boolean isReport) {}
 
     boolean hasValue() {
-        return isString || !fields.isEmpty();
+        return isString || fields.values().stream().anyMatch(field -> field.value != null);
     }
 
     Field getField(String name) {
@@ -50,11 +50,11 @@ record HashState(
         return values;
     }
 
-    /** Sets a field, or deletes it if {@code value} is null. Deleting the last one counts as a DEL. */
+    /** Sets a field, or deletes it if {@code value} is null. Deleting the last one ends the expiry. */
     HashState writeField(String name, @Nullable String value) {
         Field old = getField(name);
         HashState state = withField(name, new Field(value, Math.max(old.floorMillis, MAX_PAST_MILLIS), false));
-        return (state.getValues().isEmpty() ? state.replaceKey(false) : state)
+        return (state.hasValue() ? state : state.withExpiry(NO_TIME))
                 .withWatchIds(value == null && old.value == null ? validWatchIds : Set.of());
     }
 
@@ -68,6 +68,11 @@ record HashState(
     /** Returns the state after a SET if {@code string}, and otherwise after a DEL. */
     HashState replaceKey(boolean string) {
         return clearFields(string, MAX_PAST_MILLIS);
+    }
+
+    /** Returns the state after an expiry, which raises no floor above the highest one of the key. */
+    HashState expireKey() {
+        return clearFields(false, NO_TIME);
     }
 
     HashState withExpiry(long newExpiresAtMillis) {
@@ -84,7 +89,7 @@ record HashState(
     List<HashState> listSpontaneousSuccessors() {
         List<HashState> successors = new ArrayList<>();
         if (expiresAtMillis != NO_TIME && expiresAtMillis < HashCommand.MIN_FUTURE_MILLIS) {
-            successors.add(clearFields(false, NO_TIME));
+            successors.add(expireKey());
         }
         if (!hasValue() && !permanent) {
             successors.add(INITIAL.withWatchIds(validWatchIds));

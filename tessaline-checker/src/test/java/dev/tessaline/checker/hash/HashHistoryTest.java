@@ -110,6 +110,15 @@ class HashHistoryTest {
     }
 
     @Test
+    void deleteOfOneFieldHidesNoReportOfAnother() {
+        recordCall(new HashCommand.DeleteField("a"), new Numeric(0));
+        recordCall(createReport(100, "b", "1"), OK);
+
+        assertViolation(READ, new Fields(Map.of()));
+        assertThat(history.checkLinearizability(0, true).isLinearizable()).isTrue();
+    }
+
+    @Test
     void onlyReportsThatMayPrecedeAWriteAreOptional() {
         recordCall(createSet("a", "1"), new Numeric(1));
         recordCall(createReport(NOW_MILLIS, "a", "2"), OK);

@@ -1,6 +1,7 @@
 package dev.tessaline.core.replication;
 
 import dev.tessaline.core.store.ChangeHistory;
+import dev.tessaline.core.store.FieldFloors;
 import dev.tessaline.core.store.HashFields;
 import dev.tessaline.core.store.RecordExtension;
 import dev.tessaline.core.store.RequestId;
@@ -21,6 +22,9 @@ public final class KeyState {
     private final boolean reportHistory;
     private final Source source;
 
+    /** What remains of a hash without fields. No floor in it exceeds that of the key. */
+    private final @Nullable FieldFloors fieldFloors;
+
     /**
      * The read from which a state descends.
      *
@@ -35,6 +39,18 @@ public final class KeyState {
             WriteInfo writeInfo,
             boolean reportHistory,
             Source source) {
+        this(value, type, expiresAtMillis, writeInfo, reportHistory, source, null);
+    }
+
+    private KeyState(
+            byte @Nullable [] value,
+            ValueType type,
+            long expiresAtMillis,
+            WriteInfo writeInfo,
+            boolean reportHistory,
+            Source source,
+            @Nullable FieldFloors fieldFloors) {
+        this.fieldFloors = value == null ? fieldFloors : null;
         this.value = value;
         this.type = value == null ? ValueType.STRING : type;
         this.expiresAtMillis = expiresAtMillis;
@@ -70,7 +86,8 @@ public final class KeyState {
                         base.expiresAtMillis(),
                         base.getWriteInfo(),
                         version.hasReportHistory(),
-                        source);
+                        source,
+                        base.extension().fieldFloors());
     }
 
     public boolean hasValue() {
@@ -85,8 +102,11 @@ public final class KeyState {
         return hasValue() && type == ValueType.STRING;
     }
 
-    /** Returns a copy of the key's hash. If it has none, that is empty, and has the floor of the key. */
+    /** Returns a copy of the key's hash. If it has none, that is empty, and has the floors that an HDEL has left, or that of the key. */
     public HashFields readHash() {
+        if (fieldFloors != null) {
+            return HashFields.fromFloors(fieldFloors);
+        }
         return value != null && isHash()
                 ? HashFields.fromBytes(value)
                 : new HashFields(writeInfo.floor().isNone() ? HashFields.NO_TIME : writeInfo.getFloorMillis());
@@ -159,18 +179,20 @@ public final class KeyState {
     }
 
     /**
-     * Returns the state that holds {@code hash}, or that after a DEL if it is empty. The floor of the key rises to the
+     * Returns the state that holds {@code hash}, or only its floors if it is empty. The floor of the key rises to the
      * highest one in the hash, so only a report that is later than every field replaces it, or revives it after a delete.
      */
     public KeyState withHash(HashFields hash, long newExpiresAtMillis, UpdateTime time) {
         if (hash.isEmpty()) {
-            return withoutValue(time);
+            return withoutValue(time).withFieldFloors(hash.reduceToFloors());
         }
         long hashFloorMillis = hash.getMaxFloorMillis();
         boolean later = writeInfo.floor().isNone() || hashFloorMillis > writeInfo.getFloorMillis();
+        boolean floorSetByReport = later ? hashFloorMillis > time.getMillis() : writeInfo.floorSetByReport();
         var info = new WriteInfo(
                 Version.max(writeInfo.floor(), Version.createFloor(hashFloorMillis * 1000)),
-                later ? hashFloorMillis > time.getMillis() : writeInfo.floorSetByReport(),
+                // The future report of one field must not vouch for the wrong floor of another.
+                floorSetByReport && !ResetEventTime.keepsWrongFloor(this, hash, time),
                 OptionalLong.empty(),
                 time.now().latestMicros(),
                 OptionalLong.empty());
@@ -203,7 +225,8 @@ public final class KeyState {
 
     /** Returns the state with other times. A floor that is lower than the present one admits ignored reports again. */
     public KeyState withWriteInfo(WriteInfo newWriteInfo) {
-        return withContents(value, type, expiresAtMillis, newWriteInfo, false);
+        return withContents(value, type, expiresAtMillis, newWriteInfo, false)
+                .withFieldFloors(newWriteInfo.floor().equals(writeInfo.floor()) ? fieldFloors : null);
     }
 
     /** Returns the state of a key that is never forgotten, as if it had held a report. */
@@ -234,7 +257,13 @@ public final class KeyState {
                 reportHistory ? ballot.withInheritedHistory() : ballot,
                 value,
                 expiresAtMillis,
-                new RecordExtension(ballot, writeInfo, history, type));
+                new RecordExtension(ballot, writeInfo, history, type, fieldFloors));
+    }
+
+    private KeyState withFieldFloors(@Nullable FieldFloors floors) {
+        return floors == null
+                ? this
+                : new KeyState(value, type, expiresAtMillis, writeInfo, reportHistory, source, floors);
     }
 
     private KeyState withWrite(byte @Nullable [] newValue, long newExpiresAtMillis, UpdateTime time) {

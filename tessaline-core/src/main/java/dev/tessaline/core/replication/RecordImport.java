@@ -119,7 +119,7 @@ public final class RecordImport extends JobUpdate {
         } else if (holdsRecord(state)) {
             return UpdateResult.ofChange(state, STORED_REPLY);
         } else if (state.hasValue() && isLater(state.getWriteInfo(), eventTimeMillis.getAsLong())) {
-            return UpdateResult.ofNoChange(SKIPPED_REPLY);
+            return ResetEventTime.refuseBelowWrongFloor(state, time, UpdateResult.ofNoChange(SKIPPED_REPLY));
         } else {
             newState = state.withReport(record);
         }
@@ -131,22 +131,28 @@ public final class RecordImport extends JobUpdate {
         if (eventTimeMillis.isPresent()
                 && state.isString()
                 && isLater(state.getWriteInfo(), eventTimeMillis.getAsLong())) {
-            return UpdateResult.ofNoChange(SKIPPED_REPLY);
+            return ResetEventTime.refuseBelowWrongFloor(state, time, UpdateResult.ofNoChange(SKIPPED_REPLY));
         }
         HashFields hash = (eventTimeMillis.isPresent() ? state : state.withoutValue(time)).readHash();
         HashFields imported = readHash();
         long presentFloorMillis = hash.getMaxFloorMillis();
         boolean stored = false;
         boolean held = false;
+        boolean ignored = false;
         for (HashFields.Field field : imported.getFields()) {
             if (field.eventTimeMillis() == HashFields.NO_TIME) {
                 hash.setField(field.name(), field.value(), time.getMillis());
                 stored = true;
             } else if (hash.hasField(field)) {
                 held = true;
+            } else if (hash.restoreField(field.name(), field.value(), field.eventTimeMillis())) {
+                stored = true;
             } else {
-                stored |= hash.restoreField(field.name(), field.value(), field.eventTimeMillis());
+                ignored = true;
             }
+        }
+        if (ignored && ResetEventTime.hasWrongFloor(state, time)) {
+            return UpdateResult.ofError(ResetEventTime.describeWrongFloor(state.getWriteInfo()));
         }
         String violation = hash.findLimitViolation();
         if (violation != null) {

@@ -27,6 +27,28 @@ public enum ResetEventTime implements KeyUpdate, Encodable {
                 || (!info.floorSetByReport() && isAhead(info.getFloorMillis(), time.now()));
     }
 
+    /** Like the other {@code hasWrongFloor}, also for a field that was written under wrong clocks after a future report of another. */
+    public static boolean hasWrongFloor(KeyState state, UpdateTime time) {
+        return hasWrongFloor(state.getWriteInfo(), time)
+                || (isHashWrittenAhead(state, time) && isAhead(state.readHash().getMaxWriteFloorMillis(), time.now()));
+    }
+
+    /** Returns whether {@code newHash} may still have a wrong floor of {@code state}. */
+    static boolean keepsWrongFloor(KeyState state, HashFields newHash, UpdateTime time) {
+        return (hasWrongFloor(state.getWriteInfo(), time) || isHashWrittenAhead(state, time))
+                && isAhead(newHash.getMaxWriteFloorMillis(), time.now());
+    }
+
+    /** The write time of a hash is a cluster time, never an event time. */
+    private static boolean isHashWrittenAhead(KeyState state, UpdateTime time) {
+        return state.isHash() && isAhead(state.getWriteInfo().writeTimeMicros() / 1000, time.now());
+    }
+
+    /** Returns the error of a report that {@code state} ignores, if its floor is wrong, and otherwise {@code result}. */
+    public static UpdateResult refuseBelowWrongFloor(KeyState state, UpdateTime time, UpdateResult result) {
+        return hasWrongFloor(state, time) ? UpdateResult.ofError(describeWrongFloor(state.getWriteInfo())) : result;
+    }
+
     /** Returns whether a blind record of {@code version} may have a wrong floor. Only its extension can tell. */
     static boolean mayBeWrongFloor(Version version, UpdateTime time) {
         long floorMillis = version.timestampMicros() / 1000;
@@ -49,7 +71,7 @@ public enum ResetEventTime implements KeyUpdate, Encodable {
     @Override
     public UpdateResult apply(KeyState state, UpdateTime time) {
         WriteInfo info = state.getWriteInfo();
-        if (!hasWrongFloor(info, time)) {
+        if (!hasWrongFloor(state, time)) {
             return UpdateResult.ofChange(state, 0);
         }
         // An event time above the floor would still reject RESTOREREPORT and imports.

@@ -38,7 +38,9 @@ public record RestoreReport(EventTimeWrite report) implements KeyUpdate, Encodab
                             && valueOrder > 0
                             && info.floor().timestampMicros() > record.version().timestampMicros());
         }
-        return later ? UpdateResult.ofChange(state.withReport(record), 1) : UpdateResult.ofNoChange(0);
+        return later
+                ? UpdateResult.ofChange(state.withReport(record), 1)
+                : ResetEventTime.refuseBelowWrongFloor(state, time, UpdateResult.ofNoChange(0));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.protocol.Reply;
 import dev.tessaline.core.replication.protocol.ReplyStatus;
@@ -58,6 +59,9 @@ final class StoreRound extends Round {
     void startAfterQuery(Kind newKind, RecordBuffer record, QueryResult query) {
         if (newKind != Kind.WRITE && newKind != Kind.REPORT) {
             record.copyKey(operation.batch.getKey());
+        }
+        if (newKind == Kind.ACCEPT && !table.isActive(FeatureLevel.LEVEL_6)) {
+            record.setExtension(record.getExtension().withoutFieldFloors());
         }
         long sourceReplicatedRound = newKind.hasNewVersion() ? 0 : query.getSourceReplicatedRound();
         if (newKind == Kind.CONFIRMATION) {

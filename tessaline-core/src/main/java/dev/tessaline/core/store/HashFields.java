@@ -36,7 +36,7 @@ public final class HashFields implements Encodable {
     public static final long NO_TIME = -1;
 
     private static final int MAX_MARKER_BYTES = 8192;
-    private static final int MARKER_OVERHEAD_BYTES = 16;
+    static final int MARKER_OVERHEAD_BYTES = 16;
 
     /** The keys have one character per byte. Strings are comparable, so colliding names cannot make a lookup linear. */
     private final Map<String, Field> fields = new LinkedHashMap<>();
@@ -84,6 +84,23 @@ public final class HashFields implements Encodable {
         return fromBytes(source, source.length);
     }
 
+    /** Returns a hash without fields that has {@code floors}. */
+    public static HashFields fromFloors(FieldFloors floors) {
+        var hash = new HashFields(floors.floorMillis());
+        floors.markers().forEach(marker -> hash.floorsByDeletedName.put(marker.name(), marker.floorMillis()));
+        return hash;
+    }
+
+    /** Evicts the markers for which a tombstone has no room, and returns the floors of this hash, which has no fields. */
+    public FieldFloors reduceToFloors() {
+        evictMarkers(FieldFloors.MAX_MARKER_BYTES);
+        return new FieldFloors(
+                floorMillis,
+                floorsByDeletedName.entrySet().stream()
+                        .map(marker -> new FieldFloors.Marker(marker.getKey(), marker.getValue()))
+                        .toList());
+    }
+
     public boolean isEmpty() {
         return fields.isEmpty();
     }
@@ -109,6 +126,15 @@ public final class HashFields implements Encodable {
         }
         for (long markerMillis : floorsByDeletedName.values()) {
             maxMillis = Math.max(maxMillis, markerMillis);
+        }
+        return maxMillis;
+    }
+
+    /** Returns the highest floor that is not the event time of its field. */
+    public long getMaxWriteFloorMillis() {
+        long maxMillis = floorsByDeletedName.values().stream().reduce(floorMillis, Math::max);
+        for (Field field : fields.values()) {
+            maxMillis = field.floorMillis == field.eventTimeMillis ? maxMillis : Math.max(maxMillis, field.floorMillis);
         }
         return maxMillis;
     }
@@ -155,7 +181,7 @@ public final class HashFields implements Encodable {
         String text = toText(name);
         floorsByDeletedName.remove(text);
         floorsByDeletedName.put(text, markerMillis);
-        evictMarkers();
+        evictMarkers(MAX_MARKER_BYTES);
         return fields.remove(text) != null;
     }
 
@@ -234,13 +260,13 @@ public final class HashFields implements Encodable {
         return fields.put(text, field) == null;
     }
 
-    private void evictMarkers() {
+    private void evictMarkers(int maxBytes) {
         long markerBytes = 0;
         for (String name : floorsByDeletedName.keySet()) {
             markerBytes += name.length() + MARKER_OVERHEAD_BYTES;
         }
         var markers = floorsByDeletedName.entrySet().iterator();
-        while (markerBytes > MAX_MARKER_BYTES) {
+        while (markerBytes > maxBytes) {
             Map.Entry<String, Long> oldest = markers.next();
             markerBytes -= oldest.getKey().length() + MARKER_OVERHEAD_BYTES;
             floorMillis = Math.max(floorMillis, oldest.getValue());
@@ -252,7 +278,7 @@ public final class HashFields implements Encodable {
         return new String(name, ISO_8859_1);
     }
 
-    private static long readTime(WireReader reader) {
+    static long readTime(WireReader reader) {
         long timeMillis = reader.readVarLong() - 1;
         if (timeMillis < NO_TIME || timeMillis > Long.MAX_VALUE / 1000) {
             throw new WireFormatException("a time of a hash must be in [-1, 2^63 / 1000], got " + timeMillis);
@@ -260,7 +286,7 @@ public final class HashFields implements Encodable {
         return timeMillis;
     }
 
-    private static void writeTime(WireWriter writer, long timeMillis) {
+    static void writeTime(WireWriter writer, long timeMillis) {
         writer.writeVarLong(timeMillis + 1);
     }
 }

@@ -12,29 +12,39 @@ import org.jspecify.annotations.Nullable;
  * belong to the write, so records of one version agree on them.
  *
  * <pre>
- * flags:1 promise:16? {@link WriteInfo}? {@link ChangeHistory}?
+ * flags:1 promise:16? {@link WriteInfo}? {@link ChangeHistory}? {@link FieldFloors}?
  * </pre>
  *
  * @param promise the highest ballot that was prepared for the key, or {@link Version#NONE}
  * @param writeInfo null if it follows from the version
  * @param history null for a blind write
  * @param valueType is one of the flags, and means nothing in a tombstone
+ * @param fieldFloors present only in the tombstone of an HDEL
  */
 public record RecordExtension(
         Version promise,
         @Nullable WriteInfo writeInfo,
         @Nullable ChangeHistory history,
-        ValueType valueType) implements Encodable {
+        ValueType valueType,
+        @Nullable FieldFloors fieldFloors)
+        implements Encodable {
     public static final RecordExtension NONE = new RecordExtension(Version.NONE, null, null);
 
     /** An upper bound of the encoded size. */
-    public static final int MAX_BYTES = 1600;
+    public static final int MAX_BYTES = 1600 + FieldFloors.MAX_BYTES;
 
     private static final int MAX_BYTES_WITHOUT_CHANGES = 112;
     private static final int PROMISE_FLAG = 1;
     private static final int WRITE_INFO_FLAG = 2;
     private static final int HISTORY_FLAG = 4;
     private static final int HASH_FLAG = 8;
+    private static final int FIELD_FLOORS_FLAG = 16;
+
+    /** Creates an extension without field floors. */
+    public RecordExtension(
+            Version promise, @Nullable WriteInfo writeInfo, @Nullable ChangeHistory history, ValueType valueType) {
+        this(promise, writeInfo, history, valueType, null);
+    }
 
     /** Creates the extension of a string or a tombstone. */
     public RecordExtension(Version promise, @Nullable WriteInfo writeInfo, @Nullable ChangeHistory history) {
@@ -46,13 +56,14 @@ public record RecordExtension(
     }
 
     public static RecordExtension decode(WireReader reader) {
-        int flags = reader.readVarInt(PROMISE_FLAG | WRITE_INFO_FLAG | HISTORY_FLAG | HASH_FLAG);
+        int flags = reader.readVarInt(PROMISE_FLAG | WRITE_INFO_FLAG | HISTORY_FLAG | HASH_FLAG | FIELD_FLOORS_FLAG);
         Version promise = (flags & PROMISE_FLAG) != 0 ? Version.decode(reader) : Version.NONE;
         return new RecordExtension(
                 promise,
                 (flags & WRITE_INFO_FLAG) != 0 ? WriteInfo.decode(reader, promise.timestampMicros()) : null,
                 (flags & HISTORY_FLAG) != 0 ? ChangeHistory.decode(reader, promise.timestampMicros()) : null,
-                (flags & HASH_FLAG) != 0 ? ValueType.HASH : ValueType.STRING);
+                (flags & HASH_FLAG) != 0 ? ValueType.HASH : ValueType.STRING,
+                (flags & FIELD_FLOORS_FLAG) != 0 ? FieldFloors.decode(reader) : null);
     }
 
     /** Decodes the result of {@link #toBytes}. A {@code length} of 0 stands for {@link #NONE}. */
@@ -61,7 +72,11 @@ public record RecordExtension(
     }
 
     public boolean isNone() {
-        return writeInfo == null && history == null && promise.isNone() && valueType == ValueType.STRING;
+        return writeInfo == null
+                && history == null
+                && promise.isNone()
+                && valueType == ValueType.STRING
+                && fieldFloors == null;
     }
 
     /** Returns whether a proposal may still replace the record of {@code version} without having seen it. */
@@ -80,7 +95,14 @@ public record RecordExtension(
     }
 
     public RecordExtension withPromise(Version newPromise) {
-        return newPromise.equals(promise) ? this : new RecordExtension(newPromise, writeInfo, history, valueType);
+        return newPromise.equals(promise)
+                ? this
+                : new RecordExtension(newPromise, writeInfo, history, valueType, fieldFloors);
+    }
+
+    /** Returns the form for feature level 5, in which the floor of the key applies to every field. */
+    public RecordExtension withoutFieldFloors() {
+        return fieldFloors == null ? this : new RecordExtension(promise, writeInfo, history, valueType);
     }
 
     /** Returns the write info of a record of {@code version} with this extension. */
@@ -100,7 +122,11 @@ public record RecordExtension(
 
     /** Returns an upper bound of the bytes that this extension adds to an encoded record. */
     public int estimateSizeBytes() {
-        return isNone() ? 0 : MAX_BYTES_WITHOUT_CHANGES + (history == null ? 0 : history.estimateSizeBytes());
+        return isNone()
+                ? 0
+                : MAX_BYTES_WITHOUT_CHANGES
+                        + (history == null ? 0 : history.estimateSizeBytes())
+                        + (fieldFloors == null ? 0 : fieldFloors.estimateSizeBytes());
     }
 
     @Override
@@ -108,7 +134,8 @@ public record RecordExtension(
         writer.writeVarInt((promise.isNone() ? 0 : PROMISE_FLAG)
                 | (writeInfo == null ? 0 : WRITE_INFO_FLAG)
                 | (history == null ? 0 : HISTORY_FLAG)
-                | (valueType == ValueType.HASH ? HASH_FLAG : 0));
+                | (valueType == ValueType.HASH ? HASH_FLAG : 0)
+                | (fieldFloors == null ? 0 : FIELD_FLOORS_FLAG));
         if (!promise.isNone()) {
             promise.encode(writer);
         }
@@ -117,6 +144,9 @@ public record RecordExtension(
         }
         if (history != null) {
             history.encode(writer, promise.timestampMicros());
+        }
+        if (fieldFloors != null) {
+            fieldFloors.encode(writer);
         }
     }
 }

@@ -53,7 +53,7 @@ final class WriteCommands {
                 defineUpdate("setnx", 3, ReplyFormat.NUMBER, request -> createSet(request, Condition.IF_ABSENT, false)),
                 defineUpdate(
                         "getset", 3, ReplyFormat.RESULT_VALUE, request -> createSet(request, Condition.ALWAYS, true)),
-                defineUpdate("getdel", 2, ReplyFormat.RESULT_VALUE, _ -> new Delete(Condition.IF_PRESENT, true)),
+                defineUpdate("getdel", 2, ReplyFormat.RESULT_VALUE, _ -> new Delete(Condition.ALWAYS, true)),
                 defineUpdate("delex", -2, ReplyFormat.NUMBER, WriteCommands::parseConditionalDelete),
                 defineUpdate(
                         "setrange",

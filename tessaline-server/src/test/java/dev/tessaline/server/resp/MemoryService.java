@@ -43,6 +43,7 @@ import java.util.function.Supplier;
  */
 final class MemoryService implements KeyValueService {
     final AtomicInteger requestCount = new AtomicInteger();
+    final AtomicInteger changeCount = new AtomicInteger();
     final Map<String, Long> deadlinesByKey = new ConcurrentHashMap<>();
     final CountDownLatch blockedRequestArrived = new CountDownLatch(1);
     /** If set, it replaces the blocked results. */
@@ -252,6 +253,7 @@ final class MemoryService implements KeyValueService {
         UpdateResult result = request.getUpdate().apply(KeyState.of(previous), time);
         request.setUpdateResult(result);
         KeyState state = result.newState();
+        changeCount.addAndGet(state == null ? 0 : 1);
         if (state != null && state.hasValue()) {
             values.put(key, new VersionedValue(new Version(1, 1), state.getValue(), state.getExpiresAtMillis()));
         }

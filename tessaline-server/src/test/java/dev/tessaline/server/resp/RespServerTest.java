@@ -230,6 +230,15 @@ class RespServerTest {
     }
 
     @Test
+    void getDelOfAnAbsentKeyStoresATombstone() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+
+        assertThat(client.runInline("GETDEL absent")).isEqualTo("$-1");
+
+        assertThat(server.service.changeCount).hasValue(1);
+    }
+
+    @Test
     void keysBeyondItsBoundIsRefused() throws IOException {
         Client client = startAndConnect(RespSettings.DEFAULT);
         for (int command = 0; command < 10; command++) {

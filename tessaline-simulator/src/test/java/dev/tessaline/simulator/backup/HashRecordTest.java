@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.backup.BackupRecords;
 import dev.tessaline.core.backup.KeyReplacer;
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.replication.ImportedRecord;
 import dev.tessaline.core.replication.KeyUpdate;
 import dev.tessaline.core.replication.Revision;
@@ -17,6 +18,7 @@ import dev.tessaline.core.replication.command.FieldValue;
 import dev.tessaline.core.replication.command.IncrementField;
 import dev.tessaline.core.replication.command.ReportFields;
 import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.store.HashFields;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.ValueType;
@@ -24,6 +26,9 @@ import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.update.ReadKey;
 import dev.tessaline.core.update.Transaction;
 import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.simulator.cluster.MixedReleases;
+import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.node.ClusterSettings;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +37,8 @@ import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A hash among blind writes, scans, repairs and jobs. */
 class HashRecordTest extends JobFixture {
@@ -65,6 +72,26 @@ class HashRecordTest extends JobFixture {
         reportField(60_000, "a", "repeated");
 
         assertThat(scanKeys().keys()).isEmpty();
+    }
+
+    /** Release 0.7.0 cannot read the floors of single fields in a tombstone. */
+    @ParameterizedTest
+    @CsvSource({"LEVEL_5, false", "LEVEL_6, true"})
+    void tombstoneOfADeletedFieldAdmitsTheReportsOfOtherFields(FeatureLevel level, boolean expectsReport) {
+        cluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
+        MixedReleases releases = MixedReleases.initializeCluster(cluster, 3, TokenScheme.INDEPENDENT);
+        List.copyOf(cluster.getNodes().getAllNodes()).forEach(node -> releases.upgradeNode(node, level));
+        cluster.awaitSettled();
+        cluster.runFor(Duration.ofMinutes(1));
+        reportField(-3000, "alarm", "on");
+        runUpdate(new DeleteFields(List.of(toBytes("alarm"))));
+        cluster.runFor(Duration.ofMinutes(3));
+
+        reportField(-1000, "alarm", "late");
+        reportField(-1000, "fuel", "40");
+
+        assertThat(readRecord() == null ? Map.of() : readFields())
+                .isEqualTo(expectsReport ? Map.of("fuel", "40") : Map.of());
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.tessaline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.core.repair.protocol.PurgeProtocol;
 import dev.tessaline.core.replication.ClientCall;
@@ -265,7 +266,8 @@ class FutureTimestampTest {
     void aRestoreReplacesAValueOnlyIfAReportWould() {
         writeWhileClocksAreAhead("SET");
 
-        restoreReport(getTrueTimeMillis(), "undecided");
+        assertThatThrownBy(() -> restoreReport(getTrueTimeMillis(), "undecided"))
+                .hasMessageContaining("RESETEVENTTIME");
         assertThat(readValue()).hasValue("set");
 
         resetKey();

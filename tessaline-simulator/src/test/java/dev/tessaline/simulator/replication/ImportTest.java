@@ -2,9 +2,21 @@ package dev.tessaline.simulator.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.replication.EventTimeWrite;
+import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.ImportedRecord;
+import dev.tessaline.core.replication.KeyUpdate;
 import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.core.replication.UpdateResult;
+import dev.tessaline.core.replication.UpdateTime;
+import dev.tessaline.core.replication.command.Condition;
+import dev.tessaline.core.replication.command.ConditionalSet;
+import dev.tessaline.core.replication.command.FieldValue;
+import dev.tessaline.core.replication.command.SetFields;
+import dev.tessaline.core.store.HashFields;
+import dev.tessaline.core.store.ValueType;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.simulator.environment.NetworkConditions;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.replication.StaticCluster.TestNode;
@@ -16,6 +28,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The order and the tickets of IMPORTRECORD. */
@@ -105,6 +118,35 @@ class ImportTest extends CoordinatorFixture {
 
         assertThat(outcome).isEqualTo(new ImportedRecord.Finished(true));
         assertThat(cluster.awaitResult(first.get(KEY))).isEqualTo("imported");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aReportBelowAWrongFloorIsRefused(boolean keyIsHash, boolean reportIsHash) {
+        long wrongMicros = (START_MILLIS + 120_000) * 1000;
+        var wrongTime = new UpdateTime(TimeBounds.ofExact(wrongMicros), Long.MAX_VALUE);
+        byte[] name = {'f'};
+        byte[] value = {'v'};
+        KeyUpdate write = keyIsHash
+                ? new SetFields(List.of(new FieldValue(name, value)), false)
+                : new ConditionalSet(value, Condition.ALWAYS, Expiry.NONE, false);
+        cluster.awaitResult(first.<UpdateResult>startRequest(
+                call -> first.coordinator.update(KEY, (state, _) -> write.apply(state, wrongTime), call)));
+        var hash = new HashFields(HashFields.NO_TIME);
+        hash.reportField(name, value, START_MILLIS);
+        hash.reportField(new byte[] {'g'}, value, START_MILLIS);
+        ImportedRecord record = reportIsHash
+                ? new ImportedRecord(
+                        hash.toBytes(), VersionedValue.NO_EXPIRY, OptionalLong.empty(), NO_TICKET, ValueType.HASH)
+                : new ImportedRecord(value, VersionedValue.NO_EXPIRY, OptionalLong.of(START_MILLIS), NO_TICKET);
+
+        var imported =
+                first.<ImportedRecord.Outcome>startRequest(call -> first.coordinator.importRecord(KEY, record, call));
+        var restored = first.<Boolean>startRequest(
+                call -> first.coordinator.restoreReport(KEY, new EventTimeWrite(START_MILLIS, value), call));
+
+        assertThat(cluster.awaitFailure(imported)).isEqualTo(RequestException.Kind.ERR);
+        assertThat(cluster.awaitFailure(restored)).isEqualTo(RequestException.Kind.ERR);
     }
 
     @Test

@@ -12,7 +12,7 @@ import java.util.List;
 
 /**
  * HDEL. The number of the result counts the fields that existed. An absent field gets a marker too, or a late report
- * would revive it. If no field remains, the command counts as a DEL.
+ * would revive it. If no field remains, the key gets a tombstone that keeps the markers.
  */
 public record DeleteFields(List<byte[]> names) implements KeyUpdate, Encodable {
     public static DeleteFields decode(WireReader reader) {

@@ -31,7 +31,7 @@ public record ReportFields(long eventTimeMillis, List<FieldValue> fields) implem
             changed |= stored;
             ignored |= !stored;
         }
-        if (ignored && ResetEventTime.hasWrongFloor(state.getWriteInfo(), time)) {
+        if (ignored && ResetEventTime.hasWrongFloor(state, time)) {
             return UpdateResult.ofError(ResetEventTime.describeWrongFloor(state.getWriteInfo()));
         }
         UpdateResult result = UpdateResult.ofNoChange(0);

@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class HashUpdatesTest {
     private static final List<String> NAMES = List.of("a", "b", "c");
+    private static final long MAX_EVENT_LEAD_MILLIS = 310_000;
 
     private KeyState state = KeyState.of(null);
     private long nowMillis = 100;
@@ -78,9 +79,6 @@ class HashUpdatesTest {
                 case 1, 2 -> {
                     assertThat(deleteField(name).number()).isEqualTo(model.values.containsKey(name) ? 1 : 0);
                     model.write(name, null, nowMillis);
-                    if (model.values.isEmpty()) {
-                        model.deleteAll(nowMillis);
-                    }
                 }
                 case 3 -> {
                     applyUpdate(Delete.UNCONDITIONAL);
@@ -182,6 +180,57 @@ class HashUpdatesTest {
         assertThat(readFields()).isEqualTo(Map.of("a", "new"));
     }
 
+    @Test
+    void deleteOfAFieldOfAnAbsentKeyHidesOnlyTheReportsOfThatField() {
+        deleteField("alarm");
+        deleteField("door");
+        assertThat(state.hasValue()).isFalse();
+
+        reportField(99, "alarm", "late");
+        reportField(99, "fuel", "40");
+        reportField(99, "door", "late");
+
+        assertThat(readFields()).isEqualTo(Map.of("fuel", "40"));
+    }
+
+    @Test
+    void markerThatATombstoneEvictsStillRejectsALateReport() {
+        for (int index = 0; index < 100; index++) {
+            deleteField("deleted" + index);
+        }
+
+        reportField(99, "deleted0", "late");
+
+        assertThat(state.hasValue()).isFalse();
+    }
+
+    @ParameterizedTest(name = "the future report comes first: {0}")
+    @ValueSource(booleans = {false, true})
+    void futureReportOfOneFieldDoesNotHideTheWrongFloorOfAnother(boolean reportsFirst) {
+        if (reportsFirst) {
+            reportField(200_000, "speed", "30");
+        }
+        nowMillis = 120_000;
+        setField("fuel", "from wrong clocks");
+        nowMillis = 100;
+        assertThat(reportField(200_001, "speed", "31").error()).isNull();
+
+        assertThat(reportField(100, "fuel", "refused").error()).hasMessageContaining("RESETEVENTTIME");
+        assertThat(applyUpdate(ResetEventTime.INSTANCE).number()).isEqualTo(1);
+        reportField(101, "fuel", "new");
+        assertThat(readFields()).containsEntry("fuel", "new");
+    }
+
+    @Test
+    void writeAboveAFutureReportLeavesAValidFloor() {
+        reportField(200_000, "fuel", "future");
+        setField("fuel", "set");
+        reportField(200_001, "speed", "30");
+
+        assertThat(reportField(100, "fuel", "ignored").error()).isNull();
+        assertThat(applyUpdate(ResetEventTime.INSTANCE).number()).isZero();
+    }
+
     private UpdateResult setField(String name, String value) {
         return applyUpdate(new SetFields(List.of(createField(name, value)), false));
     }
@@ -199,7 +248,7 @@ class HashUpdatesTest {
     }
 
     private UpdateResult applyUpdate(KeyUpdate update) {
-        var time = new UpdateTime(TimeBounds.ofExact(nowMillis * 1000), nowMillis + 1000);
+        var time = new UpdateTime(TimeBounds.ofExact(nowMillis * 1000), nowMillis + MAX_EVENT_LEAD_MILLIS);
         state = state.applyExpiry(time.now());
         UpdateResult result = update.apply(state, time);
         state = Objects.requireNonNullElse(result.newState(), state);
