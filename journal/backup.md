@@ -18,6 +18,8 @@ A replica catches up with one peer, checks that the two formed a query quorum th
 a quorum scan page by page, reads everything on two nodes. With repair's cursors, the catch-up reads only the peer's latest writes:
 after two backups of 10 GB, the node that we asked had compared no key. The simulator catches the removal of each rule within 500 seeds.
 
+With conditional writes, one copy [no longer sufficed](bugs/bug-backup-holds-a-refused-write.md). A second voter now scans the headers too, but sends only fingerprints.
+
 Asking whether cursors can be trusted found a bug in repair ([bugs-repair.md](bugs/bugs-repair.md)).
 
 The catch-up first compared at the priority of transfers. At 5 KB/s that starved moves in about 2 of 10,000 seeds. Background priority
@@ -84,7 +86,7 @@ At first such a key read as absent, which a client cannot tell from a deletion, 
 The marker was local, so replacing every node removed it. A transfer's source now describes its unfinished restore, and the receiver
 persists the marker before it merges. The source does so only for unloaded ranges; otherwise a move that races with the end of a
 restore would leave a marker behind. The abandonment after 24 hours turned errors into absent keys, so only an operator abandons now.
-Loaded ranges are not persisted, so a restart refuses more than it must.
+Loaded ranges were at first not persisted, so a restart refused more than it had to.
 
 ## Undoing an overwrite
 

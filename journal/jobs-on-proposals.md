@@ -22,6 +22,7 @@ If the revision has changed, the second update decides in the same call:
 |---|---|
 | The request id | An earlier attempt was applied; done |
 | A blind write since the read that would have replaced the job's | Done. The job's write counts as made just before it. |
+| A history or a purge that may hide the request id | [An error](bugs/bug-job-writes-a-key-twice.md), unless the job would now leave the key |
 | Anything else | Plan again, and return a new ticket; an error after 500 |
 
 The second row is needed because a blind write erases the change history. Without it, a resent write could replace the `SET` of a client that had already read the job's value. It also lets a job finish on a key that clients keep setting.
@@ -46,8 +47,9 @@ These were decided by argument; only the chosen ones were built.
 
 Format 2 stores each record's floor, event time and write times. It omits promises, placeholders and change histories, and its fingerprints ignore the promise, so a prepare does not make the next backup write a value again.
 
-Reading a backup needs no proposal. A node merges the range from one other voter, so it holds the higher version of a query quorum. An acknowledged write had the votes of two replicas, so every higher ballot was prepared after it and
+In 0.7.0, reading a backup needed no proposal. A node merges the range from one other voter, so it holds the higher version of a query quorum. An acknowledged write had the votes of two replicas, so every higher ballot was prepared after it and
 descends from it or from a later blind write. An open promise hides nothing. The price is that a backup can hold the accept of an overlapping command that later lost.
+That was [a bug](bugs/bug-backup-holds-a-refused-write.md), and each page is now compared with a second voter.
 
 A whole restore moves each proposal's version down to the timestamp of its floor. Reports may arrive during the restore and merge by version alone, and the ballot would hide one that is above the floor.
 
@@ -85,7 +87,7 @@ Seven mutations were each caught: no revision condition, no request id lookup, n
 ## Limits
 
 - A key that changes between every read and write fails the job after 500 attempts, unless those changes are blind `SET`s or current reports.
-- A resent write applies twice if eight or more proposals, or a `DEL` and its purge, came between its attempts. Both attempts are within the job's run.
+- A resent write fails the job if eight or more proposals, or a `DEL` and its purge, may have come between its attempts. In 0.7.0 it [applied twice](bugs/bug-job-writes-a-key-twice.md).
 - A restore rewrites every matching key, so the next backup does too.
 - A running import of a report now replaces an earlier report that a client restores between its read and its write. 0.6.0 kept the client's if a `DEL` preceded it. Both orders are valid.
 

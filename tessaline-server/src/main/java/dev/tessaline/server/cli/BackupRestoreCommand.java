@@ -116,7 +116,7 @@ final class BackupRestoreCommand extends ClientCommand {
                 result.replacedCount(),
                 result.replacedCount() == 0
                         ? ""
-                        : "\nThose keys ignore a SETNEWER up to the time of the replaced value, or until --changed-before or now if the backup has no event time for them; replay earlier reports with RESTOREREPORT.");
+                        : "\nThose keys ignore a SETNEWER up to the time of the replaced value, or until --changed-before or now if the backup has no event time for them; replay earlier reports with RESTOREREPORT, or those of a hash with `tessaline import`.");
     }
 
     private KeyReplacer.Selection parseSelection() {

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class ContendedBackupClient implements NodeObserver {
     private static final Duration MAX_WAIT_DURATION = Duration.ofMillis(500);
     private static final Duration TASK_TIMEOUT = Duration.ofSeconds(3);
-    private static final int STORES_PER_BACKUP = 8;
+    private static final int STORES_PER_BACKUP = 4;
 
     private final NodeRegistry nodes;
     private final Map<Key, BackedUpKey> histories;
@@ -65,7 +65,9 @@ final class ContendedBackupClient implements NodeObserver {
         }
         Backup running = runningBackups.get(record.key());
         if (running != null) {
-            if (running.node.equals(node)) {
+            VersionedValue stored = node.getStoredValue(record.key());
+            // An accept below an open promise is the likeliest to lose.
+            if (running.node.equals(node) && ((stored != null && stored.hasOpenPromise()) || random.nextInt(4) == 0)) {
                 running.loop.execute(running::scanIfWaiting);
             }
         } else if (random.nextInt(STORES_PER_BACKUP) == 0

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.backup.RangeReader;
 import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.repair.copy.KeyLookup;
 import dev.tessaline.core.repair.protocol.FingerprintProtocol;
 import dev.tessaline.core.replication.Expiry;
@@ -24,6 +25,7 @@ import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Page;
 import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.simulator.cluster.MixedReleases;
@@ -146,6 +148,36 @@ class RefusedWriteBackupTest extends JobFixture {
 
         assertThat(backedUpKeys).isEqualTo(keys);
         assertThat(queries.getMatchCount()).isZero();
+    }
+
+    @Test
+    void largeValuesThatOnlyAQuorumReadFindsEndAPageEarly() {
+        List<Key> keys = IntStream.range(0, 5)
+                .mapToObj(index -> Key.of("vehicle:" + index))
+                .sorted()
+                .toList();
+        keys.forEach(key ->
+                this.<WriteResult>runRequest((service, call) -> service.set(key, new byte[1], Expiry.NONE, call)));
+        RangeReader reader = openReader();
+        Page<RecordHeader> headers = cluster.runCommand("scan", callback -> reader.scanHeaders(null, callback));
+        cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
+        for (Key key : keys) {
+            Version version = Version.createFloor(getTimeMillis() * 1000);
+            var loser = new VersionedValue(version, new byte[1], VersionedValue.NO_EXPIRY);
+            var winner = new VersionedValue(
+                    Version.createFloor(version.timestampMicros() + 1), new byte[4 << 20], VersionedValue.NO_EXPIRY);
+            cluster.getNodes()
+                    .getAllNodes()
+                    .forEach(node -> node.getDisk()
+                            .mergeRecord(new KeyedValue(key, node.getName().equals("a1") ? loser : winner)));
+        }
+
+        KeyLookup.Result result = cluster.runCommand("read", callback -> reader.readRecords(headers.items(), callback));
+
+        assertThat(result.keyCount()).isOne();
+        assertThat(result.records())
+                .extracting(record -> record.value().getValueLength())
+                .containsExactly(4 << 20);
     }
 
     private RangeReader openReader() {

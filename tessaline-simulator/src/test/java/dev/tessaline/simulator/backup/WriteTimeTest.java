@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What jobs make of changed expiries, and of the reports and deletions of fields. */
 class WriteTimeTest extends JobFixture {
@@ -134,6 +135,21 @@ class WriteTimeTest extends JobFixture {
         importFields(-1000, VersionedValue.NO_EXPIRY, "a");
 
         assertThat(readRecord().getWriteInfo().writeTimeMicros() / 1000).isLessThan(startMillis + 5000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a purge forgets when a key without reports was deleted",
+            withExceptions = AssertionError.class)
+    void aRestoreLeavesAKeyThatWasDeletedAfterItsTimesAndPurged() {
+        setValue("good");
+        VersionedValue backup = readRecord();
+        cluster.runFor(Duration.ofSeconds(30));
+        deleteAndPurge();
+
+        restoreKey(backup, startMillis + 5000, startMillis + 15_000);
+
+        assertThat(readRecord()).isNull();
     }
 
     private void writeValue(String command) {

@@ -69,6 +69,26 @@ class FaultyMemberTest {
         assertThat(phase.getResults()).hasSize(1);
     }
 
+    @Test
+    void onlyTheSecondTaskOfATokenIsRepeated() {
+        var backup = new Manifest("000001-19700101T000000Z-00000000", "1", "", 0, List.of());
+        var phase = new SingleCopyPhase(
+                connectCluster(),
+                new TaskTemplate(
+                        Task.Kind.REPLACE,
+                        () -> new StoreLocation("/backups", null),
+                        backup,
+                        "*",
+                        KeyReplacer.Selection.ALL),
+                _ -> Long.MAX_VALUE);
+
+        assertThat(List.of(new TokenRange(0, 9), new TokenRange(10, 19), new TokenRange(5, 9)))
+                .map(range -> Json.decodeDocument(Json.encodeDocument(phase.createTask(range)), Task.class)
+                        .selection()
+                        .repeated())
+                .containsExactly(false, false, true);
+    }
+
     private static SingleCopyPhase createPhase(BackupCluster cluster) {
         var backup = new Manifest("000001-19700101T000000Z-00000000", "1", "", 0, List.of());
         return new SingleCopyPhase(
