@@ -17,7 +17,7 @@ import java.nio.file.Path;
  *
  * <ul>
  *   <li>An entry that is still the latest of its key when the first pass reaches it is copied.
- *   <li>A key that was written during the first pass is read in the second. Otherwise an older row of the tables
+ *   <li>Of a key that was written during the first pass, the second copies the last such entry. Otherwise an older row of the tables
  *       would stand for it, even if the key was purged.
  *   <li>An entry that a checkpoint has taken from the log first is in the tables.
  * </ul>
@@ -57,12 +57,16 @@ final class LogExport {
     }
 
     void writeFiles() throws IOException {
-        beforeEachFile.run();
         long firstPassEnd = headers.getTail();
+        beforeEachFile.run();
         try (LogReader reader = hot.getLog().openReader(READ_AHEAD_BYTES)) {
             copyEntries(headers.getHead(), firstPassEnd, address -> copyIfLive(address, reader));
         }
-        copyEntries(firstPassEnd, hot.awaitIndexedTail(), this::copyPresentRecord);
+        // The first reader may have buffered the end of the file before these entries were written.
+        long secondPassEnd = hot.awaitIndexedTail();
+        try (LogReader reader = hot.getLog().openReader(READ_AHEAD_BYTES)) {
+            copyEntries(firstPassEnd, secondPassEnd, address -> copyIfLastBefore(address, secondPassEnd, reader));
+        }
         file.finishFile();
     }
 
@@ -107,6 +111,30 @@ final class LogExport {
         }
     }
 
+    /** The key's present value may be anywhere in the file, and such reads are slower than the writes that lap the log. */
+    private void copyIfLastBefore(long address, long endAddress, LogReader reader) throws IOException {
+        if (!headers.isKeyEntry(address)) {
+            return;
+        }
+        headers.readEntry(address, record);
+        if (!headers.isRetained(address)) {
+            return;
+        }
+        long latestAddress = hot.readHeader(record, record);
+        if (latestAddress > address && latestAddress < endAddress) {
+            return;
+        }
+        headers.readEntry(address, record);
+        if (!headers.isRetained(address)) {
+            return;
+        }
+        if (hot.isHeaderUpdate(address, record)) {
+            copyPresentRecord(address);
+        } else if (!record.hasValue() || hot.loadValue(address, record, reader)) {
+            addChange(new LogChange.OfKey(record.toKey(), record.toRecord(), true));
+        }
+    }
+
     private void copyPresentRecord(long address) throws IOException {
         if (headers.isKeyEntry(address)) {
             headers.readEntry(address, record);
@@ -120,6 +148,7 @@ final class LogExport {
     private void addChange(LogChange.OfKey change) throws IOException {
         if (file.getSizeBytes() >= TARGET_FILE_BYTES) {
             file.finishFile();
+            checkMatchesTables();
             beforeEachFile.run();
             file = new ChangeFile(io, directory, ++fileIndex);
         }
