@@ -34,6 +34,9 @@ public interface StoreFiles {
     /** Fails if the store still has {@code file} and finds it corrupt, which then counts like damage that a read has met. */
     void verifyTableFile(StoreFile file, Completion completion);
 
+    /** Reports the space that the staged files take, complete or not. */
+    void measureStagedBytes(Callback<Long> callback);
+
     /** Deletes every staged file that is not among {@code files}. */
     void retainStagedFiles(List<StoreFile> files, Completion completion);
 

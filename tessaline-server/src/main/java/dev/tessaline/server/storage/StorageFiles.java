@@ -200,6 +200,11 @@ final class StorageFiles implements AutoCloseable {
         }
 
         @Override
+        public void measureStagedBytes(Callback<Long> callback) {
+            submit(directoryThread, staging::measureBytes, callback);
+        }
+
+        @Override
         public void retainStagedFiles(List<StoreFile> files, Completion completion) {
             submitLocked(directoryThread, stagingLock.writeLock(), () -> staging.retainFiles(files), completion);
         }

@@ -93,6 +93,11 @@ final class SimulatedFiles implements StoreFiles {
     }
 
     @Override
+    public void measureStagedBytes(Callback<Long> callback) {
+        session.readLater(() -> disk.getStagingArea().getSizeBytes(), callback);
+    }
+
+    @Override
     public void retainStagedFiles(List<StoreFile> files, Completion completion) {
         mutations.submitMutation(() -> disk.getStagingArea().retainFiles(files), completion);
     }

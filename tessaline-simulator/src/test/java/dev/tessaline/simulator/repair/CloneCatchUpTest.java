@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.repair.protocol.CopyProtocol;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.node.SimulatedNode;
@@ -123,6 +124,26 @@ class CloneCatchUpTest {
 
         assertThat(getCount(node, "streaming_clones")).isEqualTo(1);
         cluster.verifyFinalState();
+    }
+
+    @Test
+    void stagedFilesCountAsFreeSpaceAfterARestart() {
+        missWrites(3 * LOG_CAPACITY);
+        node.start();
+        cluster.runUntil(
+                "files are staged", () -> node.getDisk().getStagingArea().getSizeBytes() > 1000);
+        node.crash();
+        long stagedBytes = node.getDisk().getStagingArea().getSizeBytes();
+        long fileBytes = witnesses.getFirst().getDisk().getImage().getRecords().entrySet().stream()
+                .mapToLong(record -> new KeyedValue(record.getKey(), record.getValue()).toBytes().length)
+                .sum();
+        // The clone needs 1.2 times its files, of which the staged ones are no longer free.
+        node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + fileBytes * 12 / 10 - stagedBytes / 2);
+
+        node.start();
+        cluster.awaitSettled();
+
+        assertThat(getCount(node, "streaming_clones")).isEqualTo(1);
     }
 
     private void missWrites(int writeCount) {

@@ -151,11 +151,22 @@ final class CloneAttempt {
                             null,
                             1,
                             Callback.of(page -> onChecked.accept(page.items().isEmpty()), _ -> finish(Outcome.FAILED)));
-        } else if (progress.hasStarted() || replacement.isWorthwhile(list.files())) {
-            replacement.confirmRedundant(ranges, failure -> onChecked.accept(failure == null));
-        } else {
-            finish(Outcome.UNSUITABLE_SOURCE);
+            return;
         }
+        Runnable confirm = () -> replacement.confirmRedundant(ranges, failure -> onChecked.accept(failure == null));
+        if (progress.hasStarted()) {
+            confirm.run();
+            return;
+        }
+        staging.measureStagedBytes(Callback.of(
+                stagedBytes -> {
+                    if (session.isOpen() && replacement.isWorthwhile(list.files(), stagedBytes)) {
+                        confirm.run();
+                    } else {
+                        finish(Outcome.UNSUITABLE_SOURCE);
+                    }
+                },
+                _ -> finish(Outcome.FAILED)));
     }
 
     /** A restore writes to owned ranges outside the log and the purge rules, so it is left to the stream of records. */

@@ -97,13 +97,13 @@ final class CopyReplacement {
                         .noneMatch(bounds -> bounds.value().isUnknown());
     }
 
-    /** Returns whether copying {@code files} beside the present ones is possible, and faster than a comparison. */
-    boolean isWorthwhile(List<StoreFile> files) {
+    /** Returns whether copying {@code files} beside the present ones is possible, and faster than a comparison. It reuses or frees {@code stagedBytes}. */
+    boolean isWorthwhile(List<StoreFile> files, long stagedBytes) {
         long totalBytes = StoreFile.sumSizeBytes(files);
         long scannedBytes = StoreFile.sumSizeBytes(
                 files.stream().filter(file -> !file.isBlobFile()).toList());
         return SCAN_COST_PER_COPY * scannedBytes >= totalBytes
-                && (double) metadata.getFreeBytes() >= FREE_SPACE_PER_FILE_BYTE * (double) totalBytes;
+                && (double) metadata.getFreeBytes() + stagedBytes >= FREE_SPACE_PER_FILE_BYTE * (double) totalBytes;
     }
 
     /** Succeeds if erasing {@code ranges} loses nothing, and leaves the store empty. */

@@ -35,6 +35,15 @@ public record StagingDirectory(ChunkIo io, Path directory, Path exportDirectory)
         }
     }
 
+    public long measureBytes() throws IOException {
+        if (Files.notExists(directory)) {
+            return 0;
+        }
+        try (Stream<Path> paths = Files.list(directory)) {
+            return paths.mapToLong(path -> path.toFile().length()).sum();
+        }
+    }
+
     public void deleteFiles() throws IOException {
         Directories.deleteRecursively(directory);
     }
