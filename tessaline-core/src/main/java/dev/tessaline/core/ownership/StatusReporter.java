@@ -122,9 +122,24 @@ final class StatusReporter {
     Optional<Problem> findUnconfirmedDisk(String localName) {
         return table.getActiveRanges().stream()
                 .flatMap(range -> Stream.ofNullable(findWait(range)))
-                .filter(wait -> wait.cause() == WaitCause.BOTH_WITNESSES && isBlocked(wait))
+                .filter(wait ->
+                        (wait.cause() == WaitCause.BOTH_WITNESSES || wait.cause() == WaitCause.UNCONFIRMED_OWNER)
+                                && isBlocked(wait))
                 .findFirst()
-                .map(wait -> describeUnconfirmedDisk(localName, wait.peer()));
+                .map(wait -> wait.cause() == WaitCause.BOTH_WITNESSES
+                        ? describeUnconfirmedDisk(localName, wait.peer())
+                        : describeUnconfirmedOwner(localName, wait.peer()));
+    }
+
+    private Problem describeUnconfirmedOwner(String localName, NodeId ownerId) {
+        String ownerName = context.events().getName(ownerId);
+        return new Problem(
+                ProblemKind.DISK_UNCONFIRMED,
+                ownerName,
+                "the rebuild of %s lacks a witness, and %s cannot serve instead without a proof that its disk is current"
+                        .formatted(localName, ownerName),
+                "restart that witness, or if the disk of %1$s was not restored or cloned, run `tessaline confirm-disk %1$s`"
+                        .formatted(ownerName));
     }
 
     private Problem describeUnconfirmedDisk(String localName, NodeId witnessId) {

@@ -74,7 +74,7 @@ final class BulkConfirmation {
         return node.progress() != null && node.progress().estimatedSecondsLeft() != null;
     }
 
-    private static List<String> listWaitingNames(StatusDocument status) {
+    static List<String> listWaitingNames(StatusDocument status) {
         return status.problems().stream()
                 .filter(problem -> problem.kind().equals(ProblemKind.DISK_UNCONFIRMED.name()))
                 .map(ProblemRow::node)

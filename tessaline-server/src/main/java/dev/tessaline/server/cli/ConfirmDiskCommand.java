@@ -8,6 +8,7 @@ import dev.tessaline.server.client.NodeClient;
 import dev.tessaline.server.config.ConfigurationException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,8 +45,16 @@ final class ConfirmDiskCommand extends ClientCommand {
         }
         checkNames(admin.fetchStatus());
         nodeNames.forEach(name -> confirmDisk(admin, name));
-        waiter.waitUntilDone(() ->
-                StatusFormatter.describeUnreadyNodes(admin.fetchStatus(), node -> nodeNames.contains(node.name())));
+        waiter.waitUntilDone(() -> describeRemainingWork(admin.fetchStatus()));
+    }
+
+    /** An owner under a claim is ready, but serves only once that claim is withdrawn. */
+    private Optional<String> describeRemainingWork(StatusDocument status) {
+        return StatusFormatter.describeUnreadyNodes(status, node -> nodeNames.contains(node.name()))
+                .or(() -> BulkConfirmation.listWaitingNames(status).stream()
+                        .filter(nodeNames::contains)
+                        .findFirst()
+                        .map(name -> "waiting for %s to serve".formatted(name)));
     }
 
     private void confirmAllDisks(AdminClient admin) throws InterruptedException {

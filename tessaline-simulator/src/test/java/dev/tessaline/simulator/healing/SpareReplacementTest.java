@@ -13,8 +13,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.healing.HealingSettings;
 import dev.tessaline.core.healing.HealingWait;
+import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.node.context.NodeMessages;
+import dev.tessaline.core.node.status.ConfirmationOutcome;
+import dev.tessaline.core.node.status.ProblemFinder;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ownership.message.OwnershipRpc;
@@ -217,6 +220,39 @@ class SpareReplacementTest {
         transferBlock.remove();
         scenario.awaitState(secondSpare, NodeState.NORMAL);
         scenario.verifyFinalState();
+    }
+
+    @Test
+    void statusNamesTheRebootedNodeWhoseConfirmationEndsTheOutage() {
+        HealingScenario scenario = new HealingScenario(3);
+        SimulatedNode node = scenario.ownerA;
+        scenario.blockTransfers(scenario.addSpare(0));
+        node.losePower();
+        scenario.awaitClaim();
+        node.start();
+        scenario.cluster.runUntil(
+                "the node votes", () -> node.isMember() && node.getState(TOKEN).voting());
+        scenario.cluster.runFor(Duration.ofSeconds(5));
+        scenario.ownerB.crash();
+        scenario.cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(listUnconfirmedNames(scenario)).containsExactly(node.getName());
+
+        scenario.cluster.<ConfirmationOutcome>runCommand(
+                "confirm-disk", callback -> node.getAdmin().confirmDisk(node.getName(), callback));
+        for (int pollCount = 0;
+                pollCount < 100 && !listUnconfirmedNames(scenario).isEmpty();
+                pollCount++) {
+            scenario.cluster.runFor(Duration.ofMillis(100));
+        }
+        scenario.assertKeysAreReadable();
+    }
+
+    private static List<String> listUnconfirmedNames(HealingScenario scenario) {
+        return ProblemFinder.findProblems(scenario.cluster.getStatus(scenario.ownerC.getName())).stream()
+                .filter(problem -> problem.kind() == ProblemKind.DISK_UNCONFIRMED)
+                .map(problem -> String.valueOf(problem.node()))
+                .toList();
     }
 
     @Test

@@ -13,7 +13,9 @@ import dev.tessaline.core.ownership.state.OwnershipContext;
 import dev.tessaline.core.ownership.state.RangeWork;
 import dev.tessaline.core.ownership.state.TakeoverState;
 import dev.tessaline.core.ownership.state.Witness;
+import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ownership.status.OwnershipEvent;
+import dev.tessaline.core.ownership.status.WaitCause;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,16 @@ final class ClaimWithdrawal implements RangeProcedure {
         RecordProgress progress = locator.sendRecord(range, new RangeRequest.RecordClaim(claim));
         boolean witnessesVote =
                 progress.isFullyRecorded() && progress.witnesses().stream().allMatch(Witness::voting);
+        if (!witnessesVote
+                && progress.hasUnfencedVoter(range.getDescriptor())
+                && (owner.record().isUnproved() || work.wasWaitingFor(WaitCause.UNCONFIRMED_OWNER))) {
+            // The owner votes, so it waits for nothing itself. Keys stay refused until the withdrawal, also after a
+            // confirmation.
+            work.waitFor(
+                    MoveKind.TAKEOVER,
+                    WaitCause.UNCONFIRMED_OWNER,
+                    owner.process().node());
+        }
         // Without both witnesses, an unproved owner would stop voting, and a rack that is being rebuilt needs its vote.
         if (witnessesVote ? context.store().isStoring() : owner.record().isUnproved()) {
             work.resetTimeout(RangeWork.Timeout.BLOCKED_CLAIM);

@@ -121,6 +121,11 @@ public final class RangeWork {
         return wait;
     }
 
+    /** Returns whether the range waited for {@code cause} when this run began. */
+    public boolean wasWaitingFor(WaitCause cause) {
+        return previousWait != null && previousWait.cause == cause;
+    }
+
     /** Returns how long the range had waited for one cause when this run began. */
     public Duration getWaitDuration() {
         return Duration.ofNanos(previousWait == null ? 0 : nowNanos - previousWait.causeStartNanos);

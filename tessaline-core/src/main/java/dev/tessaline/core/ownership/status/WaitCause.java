@@ -14,6 +14,10 @@ public enum WaitCause {
             true,
             "the peer has departed, no successor answers as the owner, and this node has no proof that its own disk is"
                     + " current; if that disk was not restored or cloned, run: %s"),
+    UNCONFIRMED_OWNER(
+            true,
+            "a witness is missing, and the peer that could serve instead has no proof that its disk is current;"
+                    + " restart the witness, or if the peer's disk was not restored or cloned, run confirm-disk for it"),
     VOTING_WITNESS(true, "the peer has not caught up after its restart"),
     CLAIMANT(
             true,
