@@ -82,6 +82,14 @@ class SystemdUnitIT {
         FileUtils.deleteDirectory(runtimeDirectory.toFile());
     }
 
+    /** The boot does not wait for a {@code nofail} mount, and a node that starts on the empty mount point gives up its ranges. */
+    @Test
+    void waitsForTheVolumesWithinTheDataDirectory() {
+        Path dataDirectory = root.resolve("var/lib", unit.getProperty("StateDirectory"));
+        assertThat(unit.getProperty("RequiresMountsFor", ""))
+                .contains(dataDirectory + "/records", dataDirectory + "/metadata");
+    }
+
     @Test
     void startsAndExitsCleanlyOnTheStopSignal() throws Exception {
         Path logFile = root.resolve("service.log");
