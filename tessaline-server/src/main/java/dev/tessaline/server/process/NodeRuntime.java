@@ -12,6 +12,7 @@ import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.EventLog;
+import dev.tessaline.core.store.DiskFreshness;
 import dev.tessaline.server.admin.AdminService;
 import dev.tessaline.server.admin.HttpRoutes;
 import dev.tessaline.server.admin.HttpServer;
@@ -46,6 +47,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -112,6 +114,15 @@ final class NodeRuntime {
                 metrics,
                 corruption -> stopListener.accept(new StopCause.Corruption(String.valueOf(corruption.getMessage()))),
                 fatalErrorHandler::accept));
+        // A shorter failure does not even stop the reads.
+        storage.watchDisk(
+                Collections.max(List.of(
+                        DiskFreshness.PROOF_LIFETIME,
+                        options.getTuningOptions()
+                                .createProtocolSettings(options.getMemoryBytes())
+                                .healing()
+                                .delay())),
+                fatalErrorHandler::accept);
         if (options.getMaxWarmUpDuration().isPositive()) {
             storage.populateMemory();
         }

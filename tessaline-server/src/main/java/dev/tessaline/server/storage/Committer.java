@@ -19,7 +19,9 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +45,7 @@ final class Committer implements AutoCloseable {
     private static final long PACED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private static final int MIN_PACED_KEY_COUNT = 32;
+    private static final int NOT_COMMITTING = -1;
 
     /** The interval after a smaller group of which no client waits for replies before it sends. See journal/light-load.md. */
     private static final long BATCHING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -62,6 +65,11 @@ final class Committer implements AutoCloseable {
     private volatile @Nullable StorageException lastFailure;
     private volatile boolean metadataFailed;
     private volatile long retryTimeNanos;
+
+    /** The calls of {@link #checkStalled} since the running commit of records or of metadata began, or {@link #NOT_COMMITTING}. */
+    private final AtomicInteger recordCommitAge = new AtomicInteger(NOT_COMMITTING);
+
+    private final AtomicInteger metadataCommitAge = new AtomicInteger(NOT_COMMITTING);
 
     Committer(
             DataDirectory directory,
@@ -96,6 +104,12 @@ final class Committer implements AutoCloseable {
                 && !health.getSpace().isFull()
                 && !health.hasUnreadableBlock()
                 && health.isReadable();
+    }
+
+    /** Returns whether a commit has been running since the previous call. For one thread. */
+    boolean checkStalled() {
+        IntUnaryOperator increment = age -> age == NOT_COMMITTING ? age : age + 1;
+        return Math.max(recordCommitAge.getAndUpdate(increment), metadataCommitAge.getAndUpdate(increment)) > 0;
     }
 
     boolean areTablesFailing() {
@@ -229,6 +243,9 @@ final class Committer implements AutoCloseable {
         if (earlierFailure != null && System.nanoTime() - retryTimeNanos < 0) {
             return earlierFailure;
         }
+        AtomicInteger age =
+                group.getFirst().mutation() instanceof Mutation.WriteMetadata ? metadataCommitAge : recordCommitAge;
+        age.setRelease(0);
         try {
             commit(group);
         } catch (IOException e) {
@@ -242,6 +259,8 @@ final class Committer implements AutoCloseable {
             retryTimeNanos = System.nanoTime() + RETRY_DELAY_NANOS;
             lastFailure = failure;
             return failure;
+        } finally {
+            age.setRelease(NOT_COMMITTING);
         }
         // A metadata write does not show that the log works.
         if (earlierFailure != null && !(group.getFirst().mutation() instanceof Mutation.WriteMetadata)) {

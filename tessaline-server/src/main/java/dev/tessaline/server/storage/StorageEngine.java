@@ -9,6 +9,7 @@ import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.DiskInspection;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.store.RecordStore;
+import dev.tessaline.core.store.StorageException;
 import dev.tessaline.server.storage.cold.ColdStore;
 import dev.tessaline.server.storage.cold.TokenFilterBuilder;
 import dev.tessaline.server.storage.directory.CorruptionException;
@@ -59,6 +60,7 @@ public final class StorageEngine implements Closeable {
     private final StorageSession.Backend backend;
     private final AtomicBoolean closed = new AtomicBoolean();
     private final ScheduledExecutorService maintenanceThread = StorageThreads.createScheduler("storage-maintenance");
+    private final ScheduledExecutorService watchdogThread = StorageThreads.createScheduler("storage-watchdog");
     private final ExecutorService populationThread = StorageThreads.createPool("storage-populate", 1);
     private volatile DiskCondition unacknowledgedCondition;
     private volatile boolean acknowledged;
@@ -181,6 +183,16 @@ public final class StorageEngine implements Closeable {
         populationThread.execute(() -> populator.populateAll(closed::get));
     }
 
+    /** Calls {@code onFailed}, on any thread, once a disk that is not full has failed or hung for {@code timeout}. */
+    public void watchDisk(Duration timeout, Consumer<StorageException> onFailed) {
+        long intervalMillis = DiskWatchdog.CHECK_INTERVAL.toMillis();
+        var _ = watchdogThread.scheduleWithFixedDelay(
+                new DiskWatchdog(backend.committer(), lease, backend.health(), timeout, onFailed),
+                intervalMillis,
+                intervalMillis,
+                TimeUnit.MILLISECONDS);
+    }
+
     public RecordStore openSession(EventLoop loop) {
         return new StorageSession(loop, backend);
     }
@@ -212,7 +224,9 @@ public final class StorageEngine implements Closeable {
         if (closed.getAndSet(true)) {
             return;
         }
-        try (directory;
+        // The watchdog ends last, because a hung disk also blocks the closing.
+        try (watchdogThread;
+                directory;
                 proof;
                 lease;
                 databases) {

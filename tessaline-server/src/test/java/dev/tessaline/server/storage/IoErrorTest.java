@@ -8,16 +8,20 @@ import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.StorageException;
+import dev.tessaline.server.storage.cold.ColdStore;
 import dev.tessaline.server.storage.cold.TableSalvage;
+import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -49,6 +53,8 @@ class IoErrorTest {
         OUTAGE_AS_A_SALVAGE_READS_A_BLOB_FILE,
         UNREADABLE_TABLES_AT_A_START,
         UNREADABLE_TABLES_WHILE_RUNNING,
+        FAILED_DISK,
+        HUNG_DISK,
         ONE_OF_MANY_TABLES_CANNOT_BE_OPENED
     }
 
@@ -85,6 +91,8 @@ class IoErrorTest {
                 case UNREADABLE_TABLES_AT_A_START -> child.failTablesAtStart();
                 case ONE_OF_MANY_TABLES_CANNOT_BE_OPENED -> child.failOpeningOfTable();
                 case UNREADABLE_TABLES_WHILE_RUNNING -> child.failTablesWhileRunning();
+                case FAILED_DISK -> child.failDisk("write");
+                case HUNG_DISK -> child.failDisk("hang");
             }
         }
 
@@ -138,13 +146,17 @@ class IoErrorTest {
             try (var store = new TestStore(dataDirectory, StorageSettings.DEFAULT)) {
                 store.writeAll(records);
             }
-            try (var store = new TestStore(dataDirectory)) {
-                Path file = TestFiles.findLargestFile(dataDirectory.resolve("records/tables"), suffix);
-                TestFiles.invertByte(file, Files.size(file) / 2);
-                assertThatThrownBy(store::scanAll).hasCauseInstanceOf(StorageException.class);
+            new TestStore(dataDirectory).close();
+            Path tables = dataDirectory.resolve("records/tables");
+            try (var cold = new ColdStore(tables, TestStore.SMALL)) {
+                cold.compact(TokenRange.ALL);
             }
+            Path file = TestFiles.findLargestFile(tables, suffix);
+            TestFiles.invertByte(file, Files.size(file) / 2);
             Files.writeString(ruleFile, "flaky %s %d 0".formatted(suffix, successfulReadCount));
             try (DataDirectory files = DataDirectory.open(dataDirectory)) {
+                files.writeDamageReport(
+                        new CorruptionException(tables, "block checksum mismatch in " + file.getFileName()));
                 assertThat(TableSalvage.trySalvage(files, TestStore.SMALL, maxCopyBytes))
                         .isTrue();
             } catch (IOException e) {
@@ -194,6 +206,23 @@ class IoErrorTest {
                 assertThat(store.scanAll()).isEqualTo(RECORDS);
             }
             assertRecordsAreIntact();
+        }
+
+        private void failDisk(String operation) throws Exception {
+            var failure = new CompletableFuture<StorageException>();
+            try (var store = new TestStore(dataDirectory)) {
+                store.engine.watchDisk(Duration.ofSeconds(2), failure::complete);
+                Thread.sleep(3000);
+                assertThat(failure).isNotDone();
+
+                Files.writeString(ruleFile, operation + " ring.log" + ALL_BLOCKS);
+                var _ = CompletableFuture.runAsync(() -> store.writeAll(RECORDS));
+                try {
+                    assertThat(failure.get(60, TimeUnit.SECONDS)).hasMessageContaining("has failed or hung");
+                } finally {
+                    Files.delete(ruleFile);
+                }
+            }
         }
 
         /** RocksDB opens only the first 16 tables at a start. */

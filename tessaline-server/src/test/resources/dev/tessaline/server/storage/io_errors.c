@@ -3,6 +3,8 @@
 //   read SUBSTRING START END   fails each positional read that overlaps those offsets, in files whose path has SUBSTRING
 //   sync SUBSTRING 0 0         fails one sync of such a file, on a thread that has linked a table file since the rule exists
 //   open SUBSTRING 0 0         fails each opening of such a file
+//   write SUBSTRING START END  fails each positional write in the same way
+//   hang SUBSTRING START END   blocks each such write for as long as the rule exists
 //   flaky SUBSTRING COUNT 0    fails the positional reads of such files for 300 ms, after COUNT of them have succeeded
 #define _GNU_SOURCE
 #include <errno.h>
@@ -60,6 +62,19 @@ ssize_t pread(int descriptor, void *buffer, size_t length, off_t offset) {
 ssize_t pread64(int descriptor, void *buffer, size_t length, off64_t offset) {
     return pread(descriptor, buffer, length, offset);
 }
+
+ssize_t pwrite64(int descriptor, const void *buffer, size_t length, off64_t offset) {
+    while (matches_rule("hang", descriptor, offset, length)) {
+        usleep(10000);
+    }
+    if (matches_rule("write", descriptor, offset, length)) {
+        errno = EIO;
+        return -1;
+    }
+    return syscall(SYS_pwrite64, descriptor, buffer, length, offset);
+}
+
+ssize_t pwrite(int descriptor, const void *buffer, size_t length, off_t offset) __attribute__((alias("pwrite64")));
 
 int open(const char *path, int flags, ...) {
     va_list arguments;

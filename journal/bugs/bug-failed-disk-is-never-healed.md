@@ -1,0 +1,22 @@
+# A node whose disk had died was never healed
+
+**Found by** a model tester on deployments.
+
+**How it showed.** The file system of a1 shut down, so all its I/O failed, but its process went on. After 20 healing delays a1 was still UP, every key had two copies, and the spare was idle.
+`--replace` waited, `remove` advised `leave`, and `leave` failed with the I/O error. A frozen disk had the same effect, and a spare with a dead disk kept its rack from absorbing a dead node.
+
+**Cause.** Healing and both commands need a member that is DOWN. Heartbeats do not touch the disk, and a member can ask to be replaced only after a write of its metadata.
+
+**Fix.** `DiskWatchdog` ends the process with exit code 70, and without announcing a stop, once its disk has failed or hung for the healing delay, and for at least 30 s. It counts a refused write or an unreadable block unless the disk is full,
+a lapsed lease, and a commit that does not end. The latter covers a `records/` volume of its own, which the lease does not probe. A later start fails or hangs on that disk, so the node is DOWN and is healed like a dead machine.
+The watchdog counts its own checks, so a pause of the process is no failure. A revoked lease ends nothing, because a restart would take the volume from the other process.
+
+**Rejected.**
+
+- Yielding by gossip, as a spare with a full disk does. A member's state must be durable before it spreads, and the commands would each need a second kind of subject.
+- Dropping the heartbeats, and resuming when the disk does. Witnesses consent only if their TCP probes fail too, so the whole transport would have to go silent, while the node's clients stayed connected.
+- Exiting at the first error. A storage outage can strike all racks at once, and nodes that stay up resume as soon as it ends.
+
+**Cost.** The replacement begins after two delays, ten minutes by default. After a storage outage of over five minutes, the nodes need their supervisor to restart them, and have no restart proof.
+
+**Tests.** `IoErrorTest`, cases `FAILED_DISK` and `HUNG_DISK`.

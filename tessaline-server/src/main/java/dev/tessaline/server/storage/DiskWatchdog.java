@@ -1,0 +1,49 @@
+package dev.tessaline.server.storage;
+
+import dev.tessaline.core.store.StorageException;
+import dev.tessaline.server.storage.directory.DiskLease;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/**
+ * Finds a disk that has failed or hangs, as opposed to one that is full. It does no I/O, and counts its checks instead of reading a
+ * clock, so that a pause of the process is no failure. Confined to one thread, which runs it every {@link #CHECK_INTERVAL}.
+ */
+final class DiskWatchdog implements Runnable {
+    static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+
+    private final Committer committer;
+    private final DiskLease lease;
+    private final StorageHealth health;
+    private final Duration timeout;
+    private final Consumer<StorageException> onFailed;
+    private long failedCheckCount;
+
+    DiskWatchdog(
+            Committer committer,
+            DiskLease lease,
+            StorageHealth health,
+            Duration timeout,
+            Consumer<StorageException> onFailed) {
+        this.committer = committer;
+        this.lease = lease;
+        this.health = health;
+        this.timeout = timeout;
+        this.onFailed = onFailed;
+    }
+
+    @Override
+    public void run() {
+        boolean stalled = committer.checkStalled();
+        boolean failing = stalled
+                || !lease.isValid()
+                || (!committer.isDiskWritable() && !health.getSpace().isFull());
+        // A restart would take the volume from the process that has revoked the lease.
+        failedCheckCount = failing && !lease.isRevoked() ? failedCheckCount + 1 : 0;
+        if (failedCheckCount == Math.max(1, timeout.dividedBy(CHECK_INTERVAL))) {
+            onFailed.accept(new StorageException(
+                    "the disk of %s has failed or hung for %d s, although it is not full; exiting, so that healing can replace this node"
+                            .formatted(health.getDirectory().getRoot(), timeout.toSeconds())));
+        }
+    }
+}
