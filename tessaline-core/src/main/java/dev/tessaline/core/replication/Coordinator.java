@@ -1,5 +1,6 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.MessageDispatcher;
 import dev.tessaline.core.messaging.Transport;
 import dev.tessaline.core.replication.context.ReplicationContext;
@@ -128,6 +129,11 @@ public final class Coordinator implements KeyValueService {
     @Override
     public boolean hasBacklog(RecordBuffer key) {
         return queue.hasBacklog(key);
+    }
+
+    @Override
+    public boolean isActive(FeatureLevel level) {
+        return operations.rounds().isActive(level);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.RecordBuffer;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public interface KeyValueService {
     /** Returns how far an event time may be ahead of cluster time. Any thread may call this method. */
     Duration getMaxEventTimeLead();
+
+    /** Returns whether every member supports {@code level}. */
+    boolean isActive(FeatureLevel level);
 
     /** Starts {@code request}, which the caller must not use until one of its callbacks runs. */
     void submit(KeyRequest request);

@@ -42,9 +42,12 @@ public final class Exporter {
     private final BufferedOutputStream output;
 
     /** An empty element ends a connection's work. */
-    private final BlockingQueue<Optional<TokenRange>> ranges = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Optional<Scan>> ranges = new LinkedBlockingQueue<>();
 
     private final AtomicInteger unfinishedRangeCount;
+
+    /** The scan of {@code range}, which continues at {@code cursor}. */
+    private record Scan(TokenRange range, String cursor) {}
 
     private Exporter(TransferSettings settings, OutputStream output, TransferProgress progress) {
         this.settings = settings;
@@ -55,10 +58,12 @@ public final class Exporter {
                 SCANS_PER_HOST * settings.addresses().size());
         unfinishedRangeCount = new AtomicInteger(count);
         for (int index = 0; index < count; index++) {
-            ranges.add(Optional.of(new TokenRange(
+            var range = new TokenRange(
                     KeyTokens.getSlotRange(KeyTokens.SLOT_COUNT * index / count).first(),
                     KeyTokens.getSlotRange(KeyTokens.SLOT_COUNT * (index + 1) / count - 1)
-                            .last())));
+                            .last());
+            // Every release takes a token with its sign bit inverted as the cursor of a slot this far into the ring, and 0 for its start.
+            ranges.add(Optional.of(new Scan(range, Long.toUnsignedString(range.first() ^ Long.MIN_VALUE))));
         }
     }
 
@@ -91,31 +96,29 @@ public final class Exporter {
     private int exportPages(int connectionIndex) throws IOException, InterruptedException {
         int pageCount = 0;
         try (RetryingPipeline pipeline = settings.createPipeline(connectionIndex)) {
-            for (Optional<TokenRange> range = ranges.take(); range.isPresent(); range = ranges.take()) {
-                pipeline.executeCommands(scanPage(pipeline, range.get()), this::writeRecord);
+            for (Optional<Scan> scan = ranges.take(); scan.isPresent(); scan = ranges.take()) {
+                pipeline.executeCommands(scanPage(pipeline, scan.get()), this::writeRecord);
                 pageCount++;
             }
         }
         return pageCount;
     }
 
-    /** Returns the commands that read the first keys of {@code range}. A cursor is a token with its sign bit inverted. */
-    private List<List<byte[]>> scanPage(RetryingPipeline pipeline, TokenRange range)
-            throws IOException, InterruptedException {
-        List<?> page = pipeline.executeListCommand(
-                "SCAN", Long.toUnsignedString(range.first() ^ Long.MIN_VALUE), "COUNT", SCAN_KEY_COUNT);
-        long cursor = Long.parseUnsignedLong(new String((byte[]) page.get(0), UTF_8));
-        long nextToken = cursor ^ Long.MIN_VALUE;
-        if (cursor != 0 && nextToken <= range.last()) {
-            ranges.add(Optional.of(new TokenRange(nextToken, range.last())));
+    /** Returns the commands that read the next keys of {@code scan}, which ends at the first key beyond its range. */
+    private List<List<byte[]>> scanPage(RetryingPipeline pipeline, Scan scan) throws IOException, InterruptedException {
+        List<?> page = pipeline.executeListCommand("SCAN", scan.cursor, "COUNT", SCAN_KEY_COUNT);
+        String cursor = new String((byte[]) page.get(0), UTF_8);
+        List<?> keys = (List<?>) page.get(1);
+        List<List<byte[]>> commands = keys.stream()
+                .filter(key -> scan.range.contains(KeyTokens.computeToken((byte[]) key)))
+                .map(key -> NodeClient.createCommand("GETRECORD", key))
+                .toList();
+        if (!cursor.equals("0") && commands.size() == keys.size()) {
+            ranges.add(Optional.of(new Scan(scan.range, cursor)));
         } else if (unfinishedRangeCount.decrementAndGet() == 0) {
             ranges.addAll(Collections.nCopies(settings.connectionCount(), Optional.empty()));
         }
-        return ((List<?>) page.get(1))
-                .stream()
-                        .filter(key -> range.contains(KeyTokens.computeToken((byte[]) key)))
-                        .map(key -> NodeClient.createCommand("GETRECORD", key))
-                        .toList();
+        return commands;
     }
 
     /** {@code reply} is null if the key was deleted or has expired since the scan. */

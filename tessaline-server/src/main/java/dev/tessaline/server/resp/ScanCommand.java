@@ -17,8 +17,8 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * {@code SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]} and {@code KEYS pattern} over the whole cluster. A cursor is the unsigned distance
- * of the next token from the start of the ring, so any node can continue a scan. A pattern that implies a hash slot
+ * {@code SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]} and {@code KEYS pattern} over the whole cluster.
+ * A pattern that implies a hash slot
  * restricts the scan to that slot.
  */
 final class ScanCommand {
@@ -37,53 +37,35 @@ final class ScanCommand {
 
     private static ReplyFormat parseScan(Request request, int keyIndex, KeyOperation operation) {
         ScanOptions options = ScanOptions.parseOptions(request, 1, true);
-        long firstToken = options.cursor() ^ Long.MIN_VALUE;
         GlobPattern pattern = options.pattern();
-        TokenRange patternRange = pattern == null ? TokenRange.ALL : pattern.getTokenRange();
-        boolean exhausted = firstToken > patternRange.last();
-        var range =
-                new TokenRange(Math.clamp(firstToken, patternRange.first(), patternRange.last()), patternRange.last());
-        ServiceCall.Starter<ScanPage> starter = exhausted
-                ? (_, _, call) -> call.onSuccess(new ScanPage(List.of(), range.last()))
-                : (service, _, call) -> service.scan(range, options.recordCount(), call);
+        TokenRange range = pattern == null ? TokenRange.ALL : pattern.getTokenRange();
+        long likelyToken = ScanCursor.selectForm(options.cursor(), true).toToken(options.cursor());
         return prepareCall(
-                operation, range, options.recordCount(), 0, starter, page -> formatPage(page, range, options));
+                operation, Math.clamp(likelyToken, range.first(), range.last()), options.recordCount(), 0,
+                (service, _, call) -> new PageListing(service, options, range, call).start());
     }
 
     private static ReplyFormat parseKeys(Request request, int keyIndex, KeyOperation operation) {
         GlobPattern pattern = ScanOptions.parsePattern(request.getBytes(1));
-        return ScanCommand.<Reply>prepareCall(
+        return prepareCall(
                 operation,
-                pattern.getTokenRange(),
+                pattern.getTokenRange().first(),
                 ReplicaRequest.MAX_SCAN_RECORD_COUNT,
                 KeyListing.MAX_REPLY_BYTES,
-                (service, _, call) -> new KeyListing(service, pattern, call).start(),
-                reply -> reply);
+                (service, _, call) -> new KeyListing(service, pattern, call).start());
     }
 
-    private static <T> ReplyFormat prepareCall(
+    private static ReplyFormat prepareCall(
             KeyOperation operation,
-            TokenRange range,
+            long firstToken,
             int recordCount,
             int retainedBytes,
-            ServiceCall.Starter<T> starter,
-            Function<T, Reply> formatter) {
-        operation.getRecord().setKey(new Key(range.first(), new byte[0]));
+            ServiceCall.Starter<Reply> starter) {
+        operation.getRecord().setKey(new Key(firstToken, new byte[0]));
         // Every page counts as large, because it takes a seek on two replicas, and commands on keys should not wait
         // behind it. The coordinator holds the replies of both.
         int pageBytes = recordCount * BYTES_PER_RECORD;
         return operation.prepareCall(new ServiceCall<>(
-                starter, formatter, Math.max(MIN_PAGE_COST_BYTES, pageBytes), 2 * pageBytes + retainedBytes));
-    }
-
-    private static Reply formatPage(ScanPage page, TokenRange range, ScanOptions options) {
-        long nextCursor = page.isLast(range) ? 0 : (page.lastToken() + 1) ^ Long.MIN_VALUE;
-        List<Reply> keys = page.keys().stream()
-                .filter(key -> options.matchesType(page.hashKeys().contains(key)))
-                .map(Key::getBytes)
-                .filter(options::matchesName)
-                .map(Reply::ofBytes)
-                .toList();
-        return Reply.ofArray(Reply.ofText(Long.toUnsignedString(nextCursor)), Reply.ofArray(keys));
+                starter, reply -> reply, Math.max(MIN_PAGE_COST_BYTES, pageBytes), 2 * pageBytes + retainedBytes));
     }
 }

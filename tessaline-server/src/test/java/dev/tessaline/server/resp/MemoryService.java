@@ -2,6 +2,7 @@ package dev.tessaline.server.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.ImportedRecord;
@@ -60,6 +61,8 @@ final class MemoryService implements KeyValueService {
 
     /** If set, every key has a backlog. */
     volatile boolean backlogged;
+
+    volatile FeatureLevel featureLevel = FeatureLevel.LATEST;
 
     private volatile Clock outageClock;
 
@@ -268,6 +271,11 @@ final class MemoryService implements KeyValueService {
                 call.getDeadlineNanos(),
                 call,
                 () -> new ImportedRecord.Finished(values.putIfAbsent(key, value) == null));
+    }
+
+    @Override
+    public boolean isActive(FeatureLevel level) {
+        return featureLevel.isAtLeast(level);
     }
 
     @Override

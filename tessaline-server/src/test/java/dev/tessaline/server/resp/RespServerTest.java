@@ -15,6 +15,12 @@ import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.resp.TestServer.Client;
 import dev.tessaline.server.resp.session.Passwords;
 import dev.tessaline.server.resp.session.RespSettings;
+import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.ring.KeyTokens;
+import java.nio.charset.StandardCharsets;
+import java.util.function.UnaryOperator;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.io.IOException;
 import java.net.BindException;
 import java.time.Duration;
@@ -76,6 +82,54 @@ class RespServerTest {
         assertThat(client.runInline("SCAN 18446744073709551615 MATCH depot:{7}*"))
                 .isEqualTo("*[0, *[]]");
         assertThat(client.runInline("SCAN 0 MATCH *{7}* COUNT 5")).doesNotStartWith("*[0,");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 7})
+    void scanIsCompleteForAClientThatReadsItsCursorAsADouble(int count) throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        List<String> keys = storeScannedKeys(client);
+
+        assertThat(scanKeys(client, count, cursor -> Long.toString((long) Double.parseDouble(cursor))))
+                .containsExactlyInAnyOrderElementsOf(keys);
+    }
+
+    @Test
+    void scanFromBeforeLevel6ContinuesAfterTheRaise() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        List<String> keys = storeScannedKeys(client);
+        server.service.featureLevel = FeatureLevel.LEVEL_5;
+        List<String> cursors = new ArrayList<>();
+
+        List<String> found = scanKeys(client, 20, cursor -> {
+            cursors.add(cursor);
+            server.service.featureLevel = FeatureLevel.LEVEL_6;
+            return cursor;
+        });
+
+        assertThat(found).containsExactlyInAnyOrderElementsOf(keys);
+        // Release 0.7.0 continues at the token that has this distance from the start of the ring.
+        assertThat(Long.parseUnsignedLong(cursors.getFirst()) ^ Long.MIN_VALUE)
+                .isEqualTo(KeyTokens.computeToken(found.get(19).getBytes(StandardCharsets.UTF_8)) + 1);
+    }
+
+    private static List<String> storeScannedKeys(Client client) throws IOException {
+        List<String> keys = IntStream.range(0, 200).mapToObj(index -> (index % 2 == 0 ? "{depot}" : "key") + index).toList();
+        for (String key : keys) {
+            client.runInline("SET %s value".formatted(key));
+        }
+        return keys;
+    }
+
+    private static List<String> scanKeys(Client client, int count, UnaryOperator<String> cursorCopier) throws IOException {
+        List<String> keys = new ArrayList<>();
+        String cursor = "0";
+        for (int pageCount = 0; pageCount == 0 || (!cursor.equals("0") && pageCount < 1000); pageCount++) {
+            List<String> words = Pattern.compile("[^*\\[\\], ]+").matcher(client.runInline("SCAN %s COUNT %d".formatted(cursor, count))).results().map(MatchResult::group).toList();
+            cursor = cursorCopier.apply(words.getFirst());
+            keys.addAll(words.subList(1, words.size()));
+        }
+        return keys;
     }
 
     @Test
