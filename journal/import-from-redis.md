@@ -9,7 +9,7 @@
 
 ## What ordinary reads can get wrong
 
-- **Clocks.** An absolute expiry would inherit the error of the source's clock. So the command reads the time to live, with the value in one transaction, and adds cluster time.
+- **Clocks.** An absolute expiry would inherit the error of the source's clock. So the command reads the time to live, before and after the value, and adds cluster time.
 - **Moving slots.** A key that moves to a server that was already scanned is missed without any error. The command compares each primary's slots before and after, and refuses while one is migrating.
 - **Fields with an expiry** would stay for ever, so their hashes are skipped and named.
 - **Large values.** A pipeline of 1,000 reads could fill gigabytes of the source's output buffer. Sizes are read first.

@@ -5,11 +5,16 @@ import static dev.tessaline.bench.operations.ProgramResult.runProgram;
 import static dev.tessaline.bench.operations.ProgramResult.runTessaline;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.bench.cluster.ClusterSettings;
+import dev.tessaline.bench.cluster.Commands;
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.LoopbackHosts;
 import dev.tessaline.bench.cluster.Polling;
+import dev.tessaline.server.client.RedisConnection;
+import dev.tessaline.server.client.RedisSource;
+import dev.tessaline.server.client.RedisTopology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +22,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -30,6 +37,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.Pipeline;
+import redis.clients.jedis.Transaction;
+import redis.clients.jedis.args.ClientPauseMode;
 import redis.clients.jedis.params.SetParams;
 
 /** Moves the data of real Redis and Valkey servers into a cluster. */
@@ -180,9 +189,56 @@ class RedisImportIT {
                         IntStream.range(0, 5000).mapToObj(index -> "v" + index).toList());
         try (var first = new Jedis("127.0.0.1", ports.getFirst());
                 var last = new Jedis("127.0.0.1", ports.getLast())) {
+            checkOrphanIsSkipped(first, last, command);
+            checkReturnedSlotIsNoticed(first, last, ports.getFirst());
             last.clusterSetSlotImporting(0, first.clusterMyId());
         }
         runTessaline(command).assertFailure(1, "the source is moving slots");
+    }
+
+    private static void checkOrphanIsSkipped(Jedis owner, Jedis other, Object[] command) throws Exception {
+        int slot = (int) owner.clusterKeySlot("b");
+        owner.set("b", "owned");
+        other.clusterSetSlotImporting(slot, owner.clusterMyId());
+        other.asking();
+        other.set("b", "orphan");
+        other.clusterSetSlotStable(slot);
+
+        ProgramResult result = runTessaline(command);
+
+        result.assertSuccess();
+        assertThat(result.output()).contains("\"b\"", "does not own its slot");
+        assertThat(target.get("b")).isEqualTo("owned");
+    }
+
+    private static void checkReturnedSlotIsNoticed(Jedis owner, Jedis other, int port) throws Exception {
+        var source = new RedisSource("127.0.0.1:" + port, null, null, null, 0, "*");
+        int slot = IntStream.range(1, 5000)
+                .filter(index -> owner.clusterCountKeysInSlot(index) == 0)
+                .findFirst()
+                .orElseThrow();
+        try (var seed = new RedisConnection(source, source.address())) {
+            RedisTopology before = RedisTopology.fetchTopology(source, seed);
+            for (List<Jedis> move : List.of(List.of(owner, other), List.of(other, owner))) {
+                String receiverId = move.getLast().clusterMyId();
+                move.getLast().clusterSetSlotImporting(slot, move.getFirst().clusterMyId());
+                move.reversed().forEach(server -> server.clusterSetSlotNode(slot, receiverId));
+                Polling.waitUntil(
+                        "both servers know the epoch",
+                        TIMEOUT,
+                        () -> findCurrentEpoch(owner).equals(findCurrentEpoch(other)));
+            }
+            RedisTopology after = RedisTopology.fetchTopology(source, seed);
+
+            assertThatThrownBy(() -> before.checkUnchanged(after)).hasMessageContaining("some keys may be missing");
+        }
+    }
+
+    private static List<String> findCurrentEpoch(Jedis server) {
+        return server.clusterInfo()
+                .lines()
+                .filter(line -> line.startsWith("cluster_current_epoch"))
+                .toList();
     }
 
     @Test
@@ -217,6 +273,137 @@ class RedisImportIT {
     }
 
     @Test
+    void appendOnlyFileThatIsLoadedAsTheManualSaysKeepsRenewedKeys() throws Exception {
+        int port = startServer(REDIS, "--appendonly", "yes", "--aof-use-rdb-preamble", "no", "--appendfsync", "always");
+        try (var source = new Jedis("127.0.0.1", port)) {
+            Transaction transaction = source.multi();
+            transaction.set("renewed:session", "ada", SetParams.setParams().px(300));
+            transaction.expire("renewed:session", 1000);
+            transaction.set("renewed:order", "paid", SetParams.setParams().px(300));
+            transaction.persist("renewed:order");
+            transaction.exec();
+        }
+        servers.removeLast().destroyForcibly().waitFor();
+        Thread.sleep(300);
+        Matcher procedure = Pattern.compile("```sh\n(redis-server --dir.*?)```", Pattern.DOTALL)
+                .matcher(Files.readString(Path.of("../docs/operations.md")));
+        assertThat(procedure.find()).isTrue();
+        String script = procedure
+                .group(1)
+                .replace("redis-copy", directory.resolve("server" + port).toString())
+                .replace("6390", Integer.toString(findFreePort()))
+                .replace("tessaline import-redis", Commands.getLauncher() + " import-redis")
+                .replace("--host node-1:7379", host);
+
+        runProgram("sh", "-c", script).assertSuccess();
+
+        assertThat(target.mget("renewed:session", "renewed:order")).containsExactly("ada", "paid");
+        assertThat(target.ttl("renewed:session")).isBetween(800L, 1000L);
+    }
+
+    @Test
+    void reportsThatQueuedDuringTheCopyReplaceTheCopiedValues() throws Exception {
+        int port = startServer(REDIS);
+        try (var source = new Jedis("127.0.0.1", port)) {
+            source.set("queued:string", "moving");
+            source.hset("queued:hash", Map.of("state", "moving", "driver", "ada"));
+        }
+        String eventTime = Long.toString(System.currentTimeMillis() - 10_000);
+        for (int runCount = 0; runCount < 2; runCount++) {
+            importFrom(port).assertSuccess();
+        }
+
+        target.sendCommand(() -> "SETNEWER".getBytes(UTF_8), "queued:string", eventTime, "parked");
+        target.sendCommand(() -> "HSETNEWER".getBytes(UTF_8), "queued:hash", eventTime, "state", "parked", "fuel", "9");
+
+        assertThat(target.get("queued:string")).isEqualTo("parked");
+        assertThat(target.hgetAll("queued:hash")).isEqualTo(Map.of("state", "parked", "driver", "ada", "fuel", "9"));
+    }
+
+    @Test
+    void readsAReplicaOnlyWhileItHasTheWritesOfItsPrimary() throws Exception {
+        int primaryPort = startServer(REDIS, "--repl-diskless-sync-delay", "0");
+        int replicaPort = startServer(REDIS, "--replicaof", "127.0.0.1", primaryPort + "");
+        try (var primary = new Jedis("127.0.0.1", primaryPort);
+                var replica = new Jedis("127.0.0.1", replicaPort)) {
+            primary.set("replicated", "first");
+            Polling.waitUntil("the replica has the key", TIMEOUT, () -> replica.exists("replicated"));
+            importFrom(replicaPort).assertSuccess();
+            assertThat(target.get("replicated")).isEqualTo("first");
+
+            // The replica applies nothing during this pause, and its link stays up.
+            replica.clientPause(60_000, ClientPauseMode.WRITE);
+            primary.set("replicated", "second");
+            importFrom(replicaPort).assertFailure(1, "still lacks its writes");
+            replica.clientUnpause();
+
+            replica.replicaof("127.0.0.1", findFreePort());
+            importFrom(replicaPort).assertFailure(1, "has no link to it");
+        }
+    }
+
+    @Test
+    void copiesASourceThatHasReachedItsMemoryLimit() throws Exception {
+        int port = startServer(REDIS);
+        try (var source = new Jedis("127.0.0.1", port)) {
+            source.set("full:session", "ada", SetParams.setParams().ex(1000));
+            source.configSet("maxmemory", "1");
+        }
+
+        importFrom(port).assertSuccess();
+
+        assertThat(target.ttl("full:session")).isBetween(800L, 1000L);
+    }
+
+    @Test
+    void makesAFullCacheEvictNoKey() throws Exception {
+        int port = startServer(REDIS, "--maxmemory-policy", "allkeys-lru");
+        try (var source = new Jedis("127.0.0.1", port)) {
+            IntStream.range(0, 900).forEach(index -> source.set("cached:" + index, "v".repeat(8000)));
+            Matcher usedBytes = Pattern.compile("used_memory:(\\d+)").matcher(source.info("memory"));
+            assertThat(usedBytes.find()).isTrue();
+            source.configSet("maxmemory", Long.toString(Long.parseLong(usedBytes.group(1)) + (1 << 20)));
+
+            assertThat(importFrom(port).errors()).contains("Imported 900 keys");
+
+            assertThat(source.dbSize()).isEqualTo(900);
+        }
+    }
+
+    @Test
+    void skipsAHashWhoseFieldsHaveAllExpired() throws Exception {
+        int port = startServer(VALKEY, "--enable-debug-command", "yes");
+        try (var source = new Jedis("127.0.0.1", port)) {
+            source.sendCommand(() -> "DEBUG".getBytes(UTF_8), "SET-ACTIVE-EXPIRE", "0");
+            source.set("unreclaimed:string", "v");
+            source.hset("unreclaimed:hash", "field", "v");
+            source.hpexpire("unreclaimed:hash", 1, "field");
+        }
+
+        importFrom(port).assertSuccess();
+
+        assertThat(target.exists("unreclaimed:string", "unreclaimed:hash")).isOne();
+    }
+
+    @Test
+    void copiesAHashThatHasShrunk() throws Exception {
+        int port = startServer(REDIS);
+        try (var source = new Jedis("127.0.0.1", port, 30_000)) {
+            // While a snapshot is being written, the server does not shrink its tables.
+            source.eval("for i = 1, 1100000 do redis.call('HSET', 'shrunk', i, 'v') end");
+            source.configSet("rdb-key-save-delay", "20000000");
+            source.bgsave();
+            source.eval("for i = 2, 1100000 do redis.call('HDEL', 'shrunk', i) end");
+            assertThat(source.memoryUsage("shrunk")).isGreaterThan(8 << 20);
+
+            importFrom(port).assertSuccess();
+            source.flushAll();
+        }
+
+        assertThat(target.hgetAll("shrunk")).isEqualTo(Map.of("1", "v"));
+    }
+
+    @Test
     void refusesASourceWhoseEventTimesItWouldLose() throws Exception {
         runTessaline("import-redis", "--source=" + cluster.getNode(1).getAddress(), host)
                 .assertFailure(1, "use export and import");
@@ -228,6 +415,10 @@ class RedisImportIT {
 
         result.assertFailure(2, "--source must be HOST:PORT");
         assertThat(result.errors()).doesNotContain("secret@");
+    }
+
+    private static ProgramResult importFrom(int port) throws Exception {
+        return runTessaline("import-redis", "--source=127.0.0.1:" + port, host);
     }
 
     private int startServer(String program, String... arguments) throws Exception {

@@ -8,10 +8,22 @@ import java.util.OptionalLong;
  *
  * @param eventTimeMillis present for a report. The fields of a hash have their own.
  * @param ticket empty at first, and then that of the last {@link Unconfirmed}
+ * @param undated whether the source does not know when the value was written, so that it must reject no report
  */
 @SuppressWarnings("ArrayRecordComponent") // Instances are never compared, and nobody modifies the arrays.
 public record ImportedRecord(
-        byte[] value, long expiresAtMillis, OptionalLong eventTimeMillis, byte[] ticket, ValueType type) {
+        byte[] value,
+        long expiresAtMillis,
+        OptionalLong eventTimeMillis,
+        byte[] ticket,
+        ValueType type,
+        boolean undated) {
+    /** Creates a record that is dated by its event times, or else by its import. */
+    public ImportedRecord(
+            byte[] value, long expiresAtMillis, OptionalLong eventTimeMillis, byte[] ticket, ValueType type) {
+        this(value, expiresAtMillis, eventTimeMillis, ticket, type, false);
+    }
+
     /** Creates the record of a string. */
     public ImportedRecord(byte[] value, long expiresAtMillis, OptionalLong eventTimeMillis, byte[] ticket) {
         this(value, expiresAtMillis, eventTimeMillis, ticket, ValueType.STRING);

@@ -8,6 +8,7 @@ import dev.tessaline.core.store.ValueType;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteInfo;
+import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.core.wire.WireFormatException;
 import dev.tessaline.core.wire.WireReader;
 import java.util.Objects;
@@ -22,8 +23,11 @@ public final class RecordImport extends JobUpdate {
     /** For a hash, the latest one of its fields. */
     private final OptionalLong eventTimeMillis;
 
-    private RecordImport(Key key, VersionedValue record, @Nullable JobTicket ticket) {
+    private final boolean undated;
+
+    private RecordImport(Key key, VersionedValue record, @Nullable JobTicket ticket, boolean undated) {
         super(key, record, ticket);
+        this.undated = undated;
         long fieldTimeMillis = record.isHash() ? readHash().getMaxEventTimeMillis() : HashFields.NO_TIME;
         eventTimeMillis =
                 fieldTimeMillis == HashFields.NO_TIME ? record.getEventTimeMillis() : OptionalLong.of(fieldTimeMillis);
@@ -34,7 +38,7 @@ public final class RecordImport extends JobUpdate {
         if (record.value().isTombstone()) {
             throw new WireFormatException("an imported record must have a value");
         }
-        return new RecordImport(record.key(), record.value(), reader.readNullable(JobTicket::decode));
+        return new RecordImport(record.key(), record.value(), reader.readNullable(JobTicket::decode), false);
     }
 
     static void submitImport(
@@ -94,7 +98,8 @@ public final class RecordImport extends JobUpdate {
             var update = new RecordImport(
                     key,
                     value,
-                    record.ticket().length == 0 ? null : new WireReader(record.ticket()).read(JobTicket::decode));
+                    record.ticket().length == 0 ? null : new WireReader(record.ticket()).read(JobTicket::decode),
+                    record.undated());
             return update.hasValidTicket() ? update : null;
         } catch (WireFormatException _) {
             return null;
@@ -106,6 +111,11 @@ public final class RecordImport extends JobUpdate {
         return eventTimeMillis;
     }
 
+    /** See {@link ImportedRecord#undated}. The encoding does not hold this. */
+    public boolean isUndated() {
+        return undated;
+    }
+
     @Override
     protected UpdateResult planWrite(KeyState state, UpdateTime time) {
         VersionedValue record = getRecord();
@@ -115,7 +125,8 @@ public final class RecordImport extends JobUpdate {
         KeyState newState;
         if (eventTimeMillis.isEmpty()) {
             // An equal value is written too, since it must reject the reports from before the import.
-            newState = state.withValue(Objects.requireNonNull(record.value()), record.expiresAtMillis(), time);
+            newState = state.withValue(
+                    Objects.requireNonNull(record.value()), record.expiresAtMillis(), getFloorTime(time));
         } else if (holdsRecord(state)) {
             return UpdateResult.ofChange(state, STORED_REPLY);
         } else if (state.hasValue() && isLater(state.getWriteInfo(), eventTimeMillis.getAsLong())) {
@@ -133,7 +144,7 @@ public final class RecordImport extends JobUpdate {
                 && isLater(state.getWriteInfo(), eventTimeMillis.getAsLong())) {
             return ResetEventTime.refuseBelowWrongFloor(state, time, UpdateResult.ofNoChange(SKIPPED_REPLY));
         }
-        HashFields hash = (eventTimeMillis.isPresent() ? state : state.withoutValue(time)).readHash();
+        HashFields hash = (eventTimeMillis.isPresent() ? state : state.withoutValue(getFloorTime(time))).readHash();
         HashFields imported = readHash();
         long presentFloorMillis = hash.getMaxFloorMillis();
         boolean stored = false;
@@ -141,7 +152,7 @@ public final class RecordImport extends JobUpdate {
         boolean ignored = false;
         for (HashFields.Field field : imported.getFields()) {
             if (field.eventTimeMillis() == HashFields.NO_TIME) {
-                hash.setField(field.name(), field.value(), time.getMillis());
+                hash.setField(field.name(), field.value(), getFloorTime(time).getMillis());
                 stored = true;
             } else if (hash.hasField(field)) {
                 held = true;
@@ -177,6 +188,11 @@ public final class RecordImport extends JobUpdate {
     private static boolean isEarlierExpiry(long expiresAtMillis, long otherMillis) {
         return expiresAtMillis != VersionedValue.NO_EXPIRY
                 && (otherMillis == VersionedValue.NO_EXPIRY || expiresAtMillis < otherMillis);
+    }
+
+    /** Returns the time up to which a value without an event time rejects reports. */
+    private UpdateTime getFloorTime(UpdateTime time) {
+        return undated ? new UpdateTime(TimeBounds.ofExact(0), time.maxValidFloorMillis()) : time;
     }
 
     private UpdateResult createStoredResult(KeyState newState, UpdateTime time) {

@@ -63,10 +63,10 @@ public enum KeyUpdateCodec implements UpdateCodec {
 
     private record Format<T extends KeyUpdate & Encodable>(Class<T> type, Function<WireReader, T> decoder) {}
 
-    /** Returns false only for an update that a test has defined. */
+    /** Returns false only for an undated import, and for an update that a test has defined. */
     @Override
     public boolean canWrite(KeyUpdate update) {
-        return findFormatIndex(update) >= 0;
+        return findFormatIndex(update) >= 0 && !(update instanceof RecordImport record && record.isUndated());
     }
 
     @Override

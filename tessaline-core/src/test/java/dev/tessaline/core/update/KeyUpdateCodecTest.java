@@ -61,8 +61,8 @@ class KeyUpdateCodecTest {
             assertThat(KeyUpdateCodec.INSTANCE.read(reader))
                     .isInstanceOf(type)
                     .usingRecursiveComparison()
-                    // The update of a repeated task is never forwarded.
-                    .ignoringFields("selection.repeated")
+                    // The update of a repeated task and an undated import are never forwarded.
+                    .ignoringFields("selection.repeated", "undated")
                     .isEqualTo(update);
             assertThat(reader.getRemainingBytes()).isZero();
         }

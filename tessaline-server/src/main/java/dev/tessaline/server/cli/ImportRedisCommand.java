@@ -1,5 +1,6 @@
 package dev.tessaline.server.cli;
 
+import dev.tessaline.server.client.ClientException;
 import dev.tessaline.server.client.RedisSource;
 import dev.tessaline.server.config.ConfigurationException;
 import dev.tessaline.server.config.NodeOptions;
@@ -77,6 +78,12 @@ final class ImportRedisCommand extends ExchangeCommand {
                     "cannot import from Redis: %s; stopped after %s"
                             .formatted(failure.getMessage(), progress.formatSummary()),
                     failure);
+        } catch (ClientException failure) {
+            if (String.valueOf(failure.getMessage()).contains("ERR syntax error")) {
+                throw new CliException(
+                        "import-redis needs a release later than 0.7.0 on every --host; upgrade them first", failure);
+            }
+            throw failure;
         }
         if (invalidKeyCount > 0) {
             throw new CliException("imported %s; standard output lists the strings and hashes that were not copied"

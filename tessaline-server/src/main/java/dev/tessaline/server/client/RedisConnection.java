@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLParameters;
 import redis.clients.jedis.ClientSetInfoConfig;
 import redis.clients.jedis.Connection;
@@ -63,6 +65,15 @@ public final class RedisConnection implements AutoCloseable {
 
     public String executeTextCommand(Object... arguments) throws IOException {
         return new String((byte[]) executeCommand(arguments), UTF_8);
+    }
+
+    /** Returns the fields of one {@code section} of INFO. */
+    public Map<String, String> fetchInfo(String section) throws IOException {
+        return executeTextCommand("INFO", section)
+                .lines()
+                .map(line -> line.split(":", 2))
+                .filter(field -> field.length == 2)
+                .collect(Collectors.toMap(field -> field[0], field -> field[1], (first, _) -> first));
     }
 
     /** Returns {@code reply} unless it is an error. */

@@ -8,26 +8,30 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import redis.clients.jedis.HostAndPort;
 
 /**
  * The servers that hold the keys of a {@link RedisSource}. A key that moves from a server that has not been scanned to
  * one that has would be missed, so an import is complete only if the topology before it equals the one after it.
  *
- * @param slotClaims what each primary of a cluster says that it owns
+ * @param slotClaims what each primary of a cluster says that it owns, and its config epoch. A primary raises that when it
+ *     receives a slot, unless it has the highest, so a slot that moves and returns changes at least one.
+ * @param primary for a standalone source, the server that takes its writes; empty for a cluster
  */
-public record RedisTopology(List<String> servers, List<String> slotClaims) {
+public record RedisTopology(List<String> servers, List<String> slotClaims, String primary) {
     public static final String CHANGE_ADVICE = "the source is moving slots; repeat the command once it has finished";
 
-    private static final Pattern CLUSTER_ENABLED = Pattern.compile("(?m)^cluster_enabled:1");
+    private static final int CONFIG_EPOCH_FIELD_INDEX = 6;
 
     /** The fields of a line of CLUSTER NODES from which on it has the slots. */
     private static final int FIRST_SLOT_FIELD_INDEX = 8;
 
-    public static RedisTopology fetchTopology(RedisSource source, RedisConnection seed) throws IOException {
-        if (!CLUSTER_ENABLED.matcher(seed.executeTextCommand("INFO", "cluster")).find()) {
-            return new RedisTopology(List.of(seed.getAddress()), List.of());
+    /** If {@code seed} is a standalone replica, this first waits until it has the writes that its primary has now. */
+    public static RedisTopology fetchTopology(RedisSource source, RedisConnection seed)
+            throws IOException, InterruptedException {
+        if (!"1".equals(seed.fetchInfo("cluster").get("cluster_enabled"))) {
+            return new RedisTopology(
+                    List.of(seed.getAddress()), List.of(), RedisReplication.awaitPrimaryWrites(source, seed));
         }
         List<String> primaries = listPrimaries(seed);
         List<String> slotClaims = new ArrayList<>();
@@ -36,7 +40,19 @@ public record RedisTopology(List<String> servers, List<String> slotClaims) {
                 slotClaims.add(fetchSlotClaim(connection));
             }
         }
-        return new RedisTopology(primaries, slotClaims);
+        return new RedisTopology(primaries, slotClaims, "");
+    }
+
+    /** Throws unless {@code later}, the topology after an import, shows that the import was complete. */
+    public void checkUnchanged(RedisTopology later) throws IOException {
+        if (!later.primary.equals(primary)) {
+            throw new IOException(
+                    "some keys may be missing or outdated, because the source's primary changed from %s to %s; repeat the command"
+                            .formatted(primary, later.primary));
+        }
+        if (!later.equals(this)) {
+            throw new IOException("some keys may be missing, because " + CHANGE_ADVICE);
+        }
     }
 
     private static List<String> listPrimaries(RedisConnection seed) throws IOException {
@@ -71,6 +87,7 @@ public record RedisTopology(List<String> servers, List<String> slotClaims) {
         if (fields.isEmpty() || fields.getLast().startsWith("[")) {
             throw new IOException("%s: %s".formatted(primary.getAddress(), CHANGE_ADVICE));
         }
-        return fields.getFirst() + fields.subList(FIRST_SLOT_FIELD_INDEX, fields.size());
+        return fields.getFirst() + " " + fields.get(CONFIG_EPOCH_FIELD_INDEX)
+                + fields.subList(FIRST_SLOT_FIELD_INDEX, fields.size());
     }
 }

@@ -71,6 +71,13 @@ record ExportedRecord(byte[] key, byte[] value, long expiresAtMillis, long event
                 : NodeClient.createCommand("IMPORTRECORD", key, "", value, eventTimeMillis, expiresAtMillis);
     }
 
+    /** Like {@link #toCommand}, for a value whose time is unknown, so that every report may replace it. */
+    List<byte[]> toUndatedCommand() {
+        List<byte[]> command = new ArrayList<>(toCommand());
+        command.addAll(NodeClient.createCommand("UNDATED"));
+        return command;
+    }
+
     /** Returns {@code command} with the ticket in {@code reply}, or nothing if the command is done. */
     static Optional<List<byte[]>> confirmTicket(List<byte[]> command, @Nullable Object reply) {
         if (reply instanceof byte[] ticket) {

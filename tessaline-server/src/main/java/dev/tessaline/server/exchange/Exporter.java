@@ -62,7 +62,8 @@ public final class Exporter {
                     KeyTokens.getSlotRange(KeyTokens.SLOT_COUNT * index / count).first(),
                     KeyTokens.getSlotRange(KeyTokens.SLOT_COUNT * (index + 1) / count - 1)
                             .last());
-            // Every release takes a token with its sign bit inverted as the cursor of a slot this far into the ring, and 0 for its start.
+            // Every release takes a token with its sign bit inverted as the cursor of a slot this far into the ring,
+            // and 0 for its start.
             ranges.add(Optional.of(new Scan(range, Long.toUnsignedString(range.first() ^ Long.MIN_VALUE))));
         }
     }

@@ -5,6 +5,7 @@ import dev.tessaline.server.client.RedisSource;
 import dev.tessaline.server.client.RedisTopology;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -12,6 +13,11 @@ import java.util.regex.Pattern;
 /** Copies the strings and hashes of a running Redis or Valkey. It changes nothing there, and can be repeated. */
 public final class RedisImporter implements RedisKeyReader.Receiver {
     private static final Pattern DATABASE_LINE = Pattern.compile("(?m)^db(\\d+):keys=(\\d+)");
+
+    private static final int MAX_WINDOW_BYTES = 4 << 20;
+
+    /** A client's fixed reply buffer has this size, so such a window makes the source allocate nothing. */
+    private static final int MIN_WINDOW_BYTES = 16 << 10;
 
     private final ParallelPipelines writers;
     private final OutputStream skippedKeys;
@@ -32,27 +38,49 @@ public final class RedisImporter implements RedisKeyReader.Receiver {
         ImportTimeFilter clusterTime = ImportTimeFilter.fetchFromCluster(settings, progress);
         try (ParallelPipelines writers = Importer.createWriters(settings, progress)) {
             var importer = new RedisImporter(writers, skippedKeys, progress);
+            long evictedKeyCount = 0;
             for (String server : topology.servers()) {
                 try (var connection = new RedisConnection(source, server)) {
                     warnOfOtherDatabases(source, connection, progress);
-                    new RedisKeyReader(connection, clusterTime::getTimeMillis, importer).readKeys(source.keyPattern());
+                    evictedKeyCount -= fetchEvictedKeyCount(connection);
+                    new RedisKeyReader(connection, fetchWindowBytes(connection), clusterTime::getTimeMillis, importer)
+                            .readKeys(source.keyPattern());
+                    evictedKeyCount += fetchEvictedKeyCount(connection);
                 }
             }
             writers.awaitCompletion();
-            if (!fetchTopology(source).equals(topology)) {
-                throw new IOException("some keys may be missing, because " + RedisTopology.CHANGE_ADVICE);
+            topology.checkUnchanged(fetchTopology(source));
+            if (evictedKeyCount > 0) {
+                throw new IOException(
+                        "the source evicted %d keys meanwhile, which may not have been copied; raise its maxmemory"
+                                .formatted(evictedKeyCount));
             }
             return importer.invalidKeyCount;
         }
     }
 
-    private static RedisTopology fetchTopology(RedisSource source) throws IOException {
+    private static RedisTopology fetchTopology(RedisSource source) throws IOException, InterruptedException {
         try (var seed = new RedisConnection(source, source.address())) {
             if (seed.executeTextCommand("INFO", "server").contains("tessaline_version:")) {
                 throw new IOException("--source is a Tessaline cluster; use export and import, which keep event times");
             }
             return RedisTopology.fetchTopology(source, seed);
         }
+    }
+
+    /** Unread replies count toward the source's maxmemory, so a large window could make it evict keys. */
+    private static long fetchWindowBytes(RedisConnection connection) throws IOException {
+        Map<String, String> memory = connection.fetchInfo("memory");
+        long maxBytes = Long.parseLong(memory.getOrDefault("maxmemory", "0"));
+        if (maxBytes == 0 || "noeviction".equals(memory.get("maxmemory_policy"))) {
+            return MAX_WINDOW_BYTES;
+        }
+        long freeBytes = maxBytes - Long.parseLong(memory.getOrDefault("used_memory", "0"));
+        return Math.clamp(freeBytes / 4, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+    }
+
+    private static long fetchEvictedKeyCount(RedisConnection connection) throws IOException {
+        return Long.parseLong(connection.fetchInfo("stats").getOrDefault("evicted_keys", "0"));
     }
 
     private static void warnOfOtherDatabases(RedisSource source, RedisConnection connection, TransferProgress progress)
@@ -70,13 +98,20 @@ public final class RedisImporter implements RedisKeyReader.Receiver {
 
     @Override
     public void acceptRecord(ExportedRecord record) throws IOException, InterruptedException {
-        writers.submitCommand(record.toCommand(), OptionalLong.empty());
+        writers.submitCommand(record.toUndatedCommand(), OptionalLong.empty());
     }
 
     @Override
     public void acceptOtherType(byte[] key, String typeName) throws IOException {
         progress.countSkippedRecord("of type " + typeName);
         skippedKeys.write(JsonLineCodec.encodeSkippedKey(key, "its type is " + typeName));
+    }
+
+    @Override
+    public void acceptOrphanKey(byte[] key, String server) throws IOException {
+        progress.countSkippedRecord("outside the slots of their server");
+        skippedKeys.write(JsonLineCodec.encodeSkippedKey(
+                key, "this copy is on %s, which does not own its slot".formatted(server)));
     }
 
     @Override

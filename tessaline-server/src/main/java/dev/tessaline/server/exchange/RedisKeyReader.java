@@ -13,20 +13,21 @@ import dev.tessaline.server.client.RedisConnection;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * Reads the strings and hashes of one Redis server. It asks for their sizes first, so that neither side buffers more
- * than a few MiB. A value and its expiry are read in one transaction.
+ * than a few MiB. A full server refuses transactions, so a value is read between two reads of its time to live, which must agree.
  */
 final class RedisKeyReader {
     private static final int SCAN_KEY_COUNT = 1000;
-    private static final int MAX_WINDOW_BYTES = 4 << 20;
 
-    /** Redis needs far less than this for a hash within the limits, and so a larger one is not read. */
+    /** A hash within the limits needs less than this, unless it has shrunk. So a larger one is measured before it is read. */
     private static final int MAX_HASH_MEMORY_BYTES = 8 * HashFields.MAX_BYTES;
 
-    private static final int COMMANDS_PER_READ = 4;
+    private static final int COMMANDS_PER_READ = 3;
     private static final int MAX_ATTEMPT_COUNT = 3;
 
     /** The time to live of a key or field that does not exist. */
@@ -39,6 +40,9 @@ final class RedisKeyReader {
         /** {@code typeName} is neither a string nor a hash. */
         void acceptOtherType(byte[] key, String typeName) throws IOException;
 
+        /** An aborted resharding has left this copy, which no client can read, or else slots are moving. */
+        void acceptOrphanKey(byte[] key, String server) throws IOException;
+
         /** The key is a string or a hash that cannot be stored, for {@code reason}. */
         void acceptInvalidKey(byte[] key, String reason) throws IOException;
     }
@@ -50,6 +54,7 @@ final class RedisKeyReader {
     private record Hash(byte[] key, HashFields fields, long expiresAtMillis) {}
 
     private final RedisConnection connection;
+    private final long maxWindowBytes;
     private final LongSupplier clusterTimeMillis;
     private final Receiver receiver;
 
@@ -58,7 +63,8 @@ final class RedisKeyReader {
 
     private int attemptCount;
 
-    RedisKeyReader(RedisConnection connection, LongSupplier clusterTimeMillis, Receiver receiver) {
+    RedisKeyReader(RedisConnection connection, long maxWindowBytes, LongSupplier clusterTimeMillis, Receiver receiver) {
+        this.maxWindowBytes = maxWindowBytes;
         this.connection = connection;
         this.clusterTimeMillis = clusterTimeMillis;
         this.receiver = receiver;
@@ -86,6 +92,10 @@ final class RedisKeyReader {
         List<Candidate> candidates = new ArrayList<>();
         for (int index = 0; index < keys.size(); index++) {
             byte[] key = keys.get(index);
+            if (isError(types.get(index), "MOVED")) {
+                receiver.acceptOrphanKey(key, connection.getAddress());
+                continue;
+            }
             String typeName = new String((byte[]) connection.checkReply(types.get(index)), UTF_8);
             if (!typeName.equals("string") && !typeName.equals("hash")) {
                 if (!typeName.equals("none")) {
@@ -116,7 +126,7 @@ final class RedisKeyReader {
             if (!checkType(candidate.key, sizes.get(index)) || !(sizes.get(index) instanceof Long sizeBytes)) {
                 continue;
             }
-            if (candidate.hash && sizeBytes > MAX_HASH_MEMORY_BYTES) {
+            if (candidate.hash && sizeBytes > MAX_HASH_MEMORY_BYTES && exceedsHashLimits(candidate.key)) {
                 receiver.acceptInvalidKey(
                         candidate.key,
                         "a hash must have at most %d fields and %d bytes, got about %d bytes"
@@ -125,7 +135,7 @@ final class RedisKeyReader {
                 window.add(candidate);
                 windowBytes += sizeBytes;
             }
-            if (windowBytes >= MAX_WINDOW_BYTES) {
+            if (windowBytes >= maxWindowBytes) {
                 readWindow(window);
                 window.clear();
                 windowBytes = 0;
@@ -134,32 +144,60 @@ final class RedisKeyReader {
         readWindow(window);
     }
 
+    /** Returns false also if {@code key} has changed its type, which its read then finds. */
+    private boolean exceedsHashLimits(byte[] key) throws IOException {
+        if (executeOnHash(List.of(createCommand("HLEN", key)))
+                .anyMatch(count -> (Long) count > HashFields.MAX_FIELD_COUNT)) {
+            return true;
+        }
+        List<List<byte[]>> commands = executeOnHash(List.of(createCommand("HKEYS", key)))
+                .flatMap(names -> ((List<?>) names).stream())
+                .map(name -> createCommand("HSTRLEN", key, name))
+                .toList();
+        return executeOnHash(commands).mapToLong(Long.class::cast).sum() > HashFields.MAX_BYTES;
+    }
+
+    /** Returns the replies other than WRONGTYPE. */
+    private Stream<Object> executeOnHash(List<List<byte[]>> commands) throws IOException {
+        List<Object> replies = new ArrayList<>();
+        for (Object reply : connection.executeCommands(commands)) {
+            if (!isError(reply, "WRONGTYPE")) {
+                replies.add(connection.checkReply(reply));
+            }
+        }
+        return replies.stream();
+    }
+
     private void readWindow(List<Candidate> window) throws IOException, InterruptedException {
         List<List<byte[]>> commands = new ArrayList<>();
         for (Candidate candidate : window) {
-            commands.add(createCommand("MULTI"));
+            commands.add(createCommand("PTTL", candidate.key));
             commands.add(createCommand(candidate.hash ? "HGETALL" : "GET", candidate.key));
             commands.add(createCommand("PTTL", candidate.key));
-            commands.add(createCommand("EXEC"));
         }
+        long startNanos = System.nanoTime();
         List<Object> replies = connection.executeCommands(commands);
+        long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) + 1;
         // A time to live is independent of the source's clock. This reading is late, so no key expires early.
         long nowMillis = clusterTimeMillis.getAsLong();
-        for (Object reply : replies) {
-            var _ = connection.checkReply(reply);
-        }
         List<Hash> hashes = new ArrayList<>();
         for (int index = 0; index < window.size(); index++) {
             byte[] key = window.get(index).key;
-            List<?> results = (List<?>) replies.get(COMMANDS_PER_READ * (index + 1) - 1);
-            long timeToLiveMillis = (Long) connection.checkReply(results.get(1));
-            if (timeToLiveMillis == NO_KEY || !checkType(key, results.get(0))) {
+            long earlierMillis = (Long) connection.checkReply(replies.get(COMMANDS_PER_READ * index));
+            Object result = replies.get(COMMANDS_PER_READ * index + 1);
+            long timeToLiveMillis = (Long) connection.checkReply(replies.get(COMMANDS_PER_READ * index + 2));
+            if (timeToLiveMillis == NO_KEY || !checkType(key, result)) {
+                continue;
+            }
+            if (!isSameExpiry(earlierMillis, timeToLiveMillis, elapsedMillis)) {
+                changedKeys.add(key);
                 continue;
             }
             long expiresAtMillis = timeToLiveMillis < 0
                     ? ExportedRecord.ABSENT
                     : Expiry.ofTimeToLive(timeToLiveMillis).toUnixTime(nowMillis);
-            if (results.get(0) instanceof List<?> namesAndValues) {
+            // Valkey keeps a hash whose fields have all expired until it reclaims them.
+            if (result instanceof List<?> namesAndValues && !namesAndValues.isEmpty()) {
                 HashFields fields = createHash(namesAndValues);
                 String violation = fields.findLimitViolation();
                 if (violation == null) {
@@ -167,11 +205,17 @@ final class RedisKeyReader {
                 } else {
                     receiver.acceptInvalidKey(key, violation);
                 }
-            } else if (results.get(0) instanceof byte[] value && checkValueLength(key, value.length)) {
+            } else if (result instanceof byte[] value && checkValueLength(key, value.length)) {
                 receiver.acceptRecord(new ExportedRecord(key, value, expiresAtMillis, ExportedRecord.ABSENT));
             }
         }
         acceptHashes(hashes);
+    }
+
+    /** Compares two replies of PTTL that are at most {@code elapsedMillis} apart. */
+    private static boolean isSameExpiry(long earlierMillis, long laterMillis, long elapsedMillis) {
+        return earlierMillis == laterMillis
+                || (laterMillis >= 0 && earlierMillis > laterMillis && earlierMillis - laterMillis <= elapsedMillis);
     }
 
     /** A field that expires in the source would stay for ever. Servers before Redis 7.4 and Valkey 9 have none. */
@@ -187,11 +231,15 @@ final class RedisKeyReader {
             List<?> timesToLive = reply instanceof List<?> list ? list : List.of();
             if (timesToLive.stream().anyMatch(timeToLive -> (Long) timeToLive >= 0)) {
                 receiver.acceptInvalidKey(hash.key, "the fields of a hash must have no expiry");
-            } else if (timesToLive.contains(NO_KEY) && attemptCount < MAX_ATTEMPT_COUNT) {
-                // That field may have expired since it was read. If that keeps happening, clients are deleting fields.
+            } else if (!timesToLive.contains(NO_KEY)) {
+                receiver.acceptRecord(ExportedRecord.ofHash(hash.key, hash.fields, hash.expiresAtMillis));
+            } else if (attemptCount < MAX_ATTEMPT_COUNT) {
+                // That field may have expired since it was read.
                 changedKeys.add(hash.key);
             } else {
-                receiver.acceptRecord(ExportedRecord.ofHash(hash.key, hash.fields, hash.expiresAtMillis));
+                receiver.acceptInvalidKey(
+                        hash.key,
+                        "a field expired or was deleted during each of %d reads".formatted(MAX_ATTEMPT_COUNT));
             }
         }
     }

@@ -42,7 +42,8 @@ final class PageListing implements ClientCall<ScanPage> {
     @Override
     public void onSuccess(ScanPage page) {
         page.keys().stream()
-                .filter(key -> options.matchesType(page.hashKeys().contains(key)) && options.matchesName(key.getBytes()))
+                .filter(key ->
+                        options.matchesType(page.hashKeys().contains(key)) && options.matchesName(key.getBytes()))
                 .forEach(keys::add);
         long lastToken = page.lastToken();
         if (lastToken == form.getLastTokenOfBlock(lastToken)) {

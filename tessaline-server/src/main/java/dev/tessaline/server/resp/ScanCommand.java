@@ -1,6 +1,5 @@
 package dev.tessaline.server.resp;
 
-import dev.tessaline.core.replication.ScanPage;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
@@ -14,7 +13,6 @@ import dev.tessaline.server.resp.connection.Request;
 import dev.tessaline.server.resp.connection.ServiceCall;
 import dev.tessaline.server.resp.protocol.Reply;
 import java.util.List;
-import java.util.function.Function;
 
 /**
  * {@code SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]} and {@code KEYS pattern} over the whole cluster.
@@ -41,7 +39,10 @@ final class ScanCommand {
         TokenRange range = pattern == null ? TokenRange.ALL : pattern.getTokenRange();
         long likelyToken = ScanCursor.selectForm(options.cursor(), true).toToken(options.cursor());
         return prepareCall(
-                operation, Math.clamp(likelyToken, range.first(), range.last()), options.recordCount(), 0,
+                operation,
+                Math.clamp(likelyToken, range.first(), range.last()),
+                options.recordCount(),
+                0,
                 (service, _, call) -> new PageListing(service, options, range, call).start());
     }
 

@@ -153,10 +153,13 @@ final class WriteCommands {
                 new EventTimeWrite(options.getEventTimeMillis(), request.getBytes(3), options.getExpiry()));
     }
 
-    /** {@code IMPORTRECORD key ticket value event_time_ms expires_at_ms [HASH]} */
+    /** {@code IMPORTRECORD key ticket value event_time_ms expires_at_ms [HASH] [UNDATED]} */
     private static ReplyFormat parseImportRecord(Request request, int keyIndex, KeyOperation operation) {
-        boolean hash = request.getArgumentCount() == 7 && request.getKeyword(6).equals("hash");
-        if (request.getArgumentCount() > 6 && !hash) {
+        int argumentCount = request.getArgumentCount();
+        boolean hash = argumentCount > 6 && request.getKeyword(6).equals("hash");
+        boolean undated =
+                argumentCount > 6 && request.getKeyword(argumentCount - 1).equals("undated");
+        if (argumentCount != 6 + (hash ? 1 : 0) + (undated ? 1 : 0)) {
             throw CommandException.createSyntaxError();
         }
         long eventTimeMillis = request.getLong(4);
@@ -165,7 +168,8 @@ final class WriteCommands {
                 Math.max(VersionedValue.NO_EXPIRY, request.getLong(5)),
                 eventTimeMillis == -1 ? OptionalLong.empty() : OptionalLong.of(eventTimeMillis),
                 request.getBytes(2),
-                hash ? ValueType.HASH : ValueType.STRING);
+                hash ? ValueType.HASH : ValueType.STRING,
+                undated);
         return operation.prepareCall(new ServiceCall<ImportedRecord.Outcome>(
                 (service, key, call) -> service.importRecord(key, record, call), outcome -> switch (outcome) {
                     case ImportedRecord.Finished(boolean stored) -> Reply.ofInteger(stored ? 1 : 0);

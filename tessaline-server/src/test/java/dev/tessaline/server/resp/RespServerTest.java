@@ -4,7 +4,9 @@ import static dev.tessaline.server.resp.TestServer.encodeCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeState;
@@ -15,14 +17,9 @@ import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.resp.TestServer.Client;
 import dev.tessaline.server.resp.session.Passwords;
 import dev.tessaline.server.resp.session.RespSettings;
-import dev.tessaline.core.messaging.FeatureLevel;
-import dev.tessaline.core.ring.KeyTokens;
-import java.nio.charset.StandardCharsets;
-import java.util.function.UnaryOperator;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 import java.io.IOException;
 import java.net.BindException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +29,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.UnaryOperator;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -114,18 +114,25 @@ class RespServerTest {
     }
 
     private static List<String> storeScannedKeys(Client client) throws IOException {
-        List<String> keys = IntStream.range(0, 200).mapToObj(index -> (index % 2 == 0 ? "{depot}" : "key") + index).toList();
+        List<String> keys = IntStream.range(0, 200)
+                .mapToObj(index -> (index % 2 == 0 ? "{depot}" : "key") + index)
+                .toList();
         for (String key : keys) {
             client.runInline("SET %s value".formatted(key));
         }
         return keys;
     }
 
-    private static List<String> scanKeys(Client client, int count, UnaryOperator<String> cursorCopier) throws IOException {
+    private static List<String> scanKeys(Client client, int count, UnaryOperator<String> cursorCopier)
+            throws IOException {
         List<String> keys = new ArrayList<>();
         String cursor = "0";
         for (int pageCount = 0; pageCount == 0 || (!cursor.equals("0") && pageCount < 1000); pageCount++) {
-            List<String> words = Pattern.compile("[^*\\[\\], ]+").matcher(client.runInline("SCAN %s COUNT %d".formatted(cursor, count))).results().map(MatchResult::group).toList();
+            List<String> words = Pattern.compile("[^*\\[\\], ]+")
+                    .matcher(client.runInline("SCAN %s COUNT %d".formatted(cursor, count)))
+                    .results()
+                    .map(MatchResult::group)
+                    .toList();
             cursor = cursorCopier.apply(words.getFirst());
             keys.addAll(words.subList(1, words.size()));
         }

@@ -149,6 +149,30 @@ class ImportTest extends CoordinatorFixture {
         assertThat(cluster.awaitFailure(restored)).isEqualTo(RequestException.Kind.ERR);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyAnUndatedValueYieldsToAReportFromBeforeItsImport(boolean undated) {
+        for (int runCount = 0; runCount < 2; runCount++) {
+            ImportedRecord.Outcome outcome = new ImportedRecord.Unconfirmed(NO_TICKET);
+            while (outcome instanceof ImportedRecord.Unconfirmed(byte[] ticket)) {
+                var record = new ImportedRecord(
+                        "imported".getBytes(StandardCharsets.UTF_8),
+                        VersionedValue.NO_EXPIRY,
+                        OptionalLong.empty(),
+                        ticket,
+                        ValueType.STRING,
+                        undated);
+                outcome = cluster.awaitResult(
+                        first.startRequest(call -> first.coordinator.importRecord(KEY, record, call)));
+            }
+        }
+
+        cluster.awaitResult(second.setNewer(KEY, START_MILLIS - 9000, "queued"));
+        cluster.awaitResult(third.setNewer(KEY, START_MILLIS - 10_000, "earlier"));
+
+        assertThat(cluster.awaitResult(first.get(KEY))).isEqualTo(undated ? "queued" : "imported");
+    }
+
     @Test
     void aTicketForAnotherValueIsRefused() {
         var outcome = startImport(first, "other", readTicket(first, "imported"));
