@@ -5,9 +5,11 @@ import dev.tessaline.server.config.ConfigurationException;
 import dev.tessaline.server.config.TextFiles;
 import dev.tessaline.server.process.ProcessLog;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.FileSystemException;
 import java.security.Security;
 import java.util.List;
+import java.util.regex.Pattern;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -30,6 +32,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
 public final class Main {
     /** What the JVM substitutes for a byte of an argument that it cannot decode. */
     private static final String REPLACEMENT_CHARACTER = "\uFFFD";
+
+    private static final Pattern SECRET_VALUE_PATTERN =
+            Pattern.compile("(--[a-z-]*(?:secret|password))=.*", Pattern.DOTALL);
 
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
@@ -146,23 +151,40 @@ public final class Main {
 
     private static int reportUsageError(ParameterException failure) {
         CommandLine command = failure.getCommandLine();
-        command.getErr().println("error: " + failure.getMessage());
+        printError(command, describeUsageError(failure));
         UnmatchedArgumentException.printSuggestions(failure, command.getErr());
         command.getErr().printf("See `%s --help`.%n", command.getCommandSpec().qualifiedName());
         return ExitCode.USAGE;
     }
 
+    /** Omits the value of an unknown or misplaced flag, which may be a secret. */
+    private static String describeUsageError(ParameterException failure) {
+        String message = String.valueOf(failure.getMessage());
+        if (failure instanceof UnmatchedArgumentException unmatched) {
+            message = unmatched.getUnmatched().stream()
+                    .filter(argument -> argument.startsWith("--"))
+                    .findFirst()
+                    .map(flag -> "Unknown option: '%s'".formatted(flag.split("=", -1)[0]))
+                    .orElse(message);
+        }
+        return SECRET_VALUE_PATTERN.matcher(message).replaceAll("$1=...");
+    }
+
+    private static void printError(CommandLine command, String message) {
+        new PrintWriter(new EscapingWriter(command.getErr()), true).println("error: " + message);
+    }
+
     /** Prints an expected failure as one line. Any other exception is a bug, and keeps its stack trace. */
     private static int reportFailure(Exception failure, CommandLine command) throws Exception {
         int exitCode = switch (failure) {
-            case ConfigurationException _ -> ExitCode.USAGE;
+            case ConfigurationException invalid -> invalid.isTransient() ? ExitCode.SOFTWARE : ExitCode.USAGE;
             case CliException _, ClientException _, IOException _ -> ExitCode.SOFTWARE;
             default -> throw failure;
         };
         String cause = failure instanceof FileSystemException fileFailure && fileFailure.getReason() == null
                 ? ": " + TextFiles.describeFailure(fileFailure)
                 : "";
-        command.getErr().println("error: " + failure.getMessage() + cause);
+        printError(command, failure.getMessage() + cause);
         return exitCode;
     }
 }

@@ -7,21 +7,22 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** When the certificates that this node presents expire. Each load replaces the time of its flag. Thread-safe. */
+/** When the certificates that this node presents expire. Each load replaces the times of its flag. Thread-safe. */
 public final class CertificateExpiry implements LocalHealth.Check {
     private static final Duration WARNING_PERIOD = Duration.ofDays(14);
 
     /** A short-lived certificate is renewed late, so it is a problem only in this last part of its validity. */
     private static final int WARNING_DIVISOR = 10;
 
-    private final Map<String, Validity> validityByFlag = new ConcurrentHashMap<>();
+    private final Map<String, List<Validity>> validityByFlag = new ConcurrentHashMap<>();
 
-    private record Validity(String flag, Instant start, Instant end) {
+    private record Validity(String flag, String subject, Instant start, Instant end) {
         boolean isEnding() {
             Duration remaining = Duration.between(Instant.now(), end);
             return remaining.compareTo(WARNING_PERIOD) < 0
@@ -34,15 +35,19 @@ public final class CertificateExpiry implements LocalHealth.Check {
      * cannot reach is still a replica.
      */
     void checkReplacement(String flag, List<X509Certificate> chain) {
-        if (!validityByFlag.containsKey(flag)) {
-            return;
+        if (validityByFlag.containsKey(flag)) {
+            checkValidity(flag, chain);
         }
+    }
+
+    /** The failure is transient, because the clock of a machine that has just booted may be wrong. */
+    static void checkValidity(String flag, List<X509Certificate> chain) {
         for (X509Certificate certificate : chain) {
             try {
                 certificate.checkValidity();
             } catch (CertificateException failure) {
-                throw new ConfigurationException(
-                        "the certificate of %s in %s is valid only from %s to %s"
+                throw ConfigurationException.createTransient(
+                        "the certificate of %s in %s is valid only from %s to %s; renew it, or correct the clock"
                                 .formatted(
                                         certificate.getSubjectX500Principal(),
                                         flag,
@@ -53,18 +58,23 @@ public final class CertificateExpiry implements LocalHealth.Check {
         }
     }
 
-    void recordCertificate(String flag, X509Certificate certificate) {
+    /** A handshake fails once any certificate of {@code chain} has expired. */
+    void recordChain(String flag, List<X509Certificate> chain) {
         validityByFlag.put(
                 flag,
-                new Validity(
-                        flag,
-                        certificate.getNotBefore().toInstant(),
-                        certificate.getNotAfter().toInstant()));
+                chain.stream()
+                        .map(certificate -> new Validity(
+                                flag,
+                                certificate.getSubjectX500Principal().toString().replaceAll("\\p{Cc}", "?"),
+                                certificate.getNotBefore().toInstant(),
+                                certificate.getNotAfter().toInstant()))
+                        .toList());
     }
 
     /** Returns the Unix time of the earliest expiry, or infinity without TLS. */
     public double getEarliestExpirySeconds() {
         return validityByFlag.values().stream()
+                .flatMap(List::stream)
                 .mapToDouble(validity -> (double) validity.end.getEpochSecond())
                 .min()
                 .orElse(Double.POSITIVE_INFINITY);
@@ -73,13 +83,14 @@ public final class CertificateExpiry implements LocalHealth.Check {
     @Override
     public Optional<Problem> findProblem(String name) {
         return validityByFlag.values().stream()
+                .flatMap(List::stream)
                 .filter(Validity::isEnding)
-                .findFirst()
+                .min(Comparator.comparing(Validity::end))
                 .map(validity -> new Problem(
                         ProblemKind.CERTIFICATE_EXPIRING,
                         name,
-                        "the certificate in %s of %s is valid only until %s"
-                                .formatted(validity.flag, name, validity.end),
+                        "the certificate of %s in %s of %s is valid only until %s"
+                                .formatted(validity.subject, validity.flag, name, validity.end),
                         "replace the file; the node reloads it"));
     }
 }

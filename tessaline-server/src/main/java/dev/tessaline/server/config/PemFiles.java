@@ -22,13 +22,22 @@ public final class PemFiles {
             Pattern.compile("BEGIN ENCRYPTED PRIVATE KEY|Proc-Type: 4,ENCRYPTED");
     private static final Pattern OTHER_KEY_PATTERN = Pattern.compile("BEGIN \\w+ PRIVATE KEY");
 
+    private static final String CERTIFICATE_LABEL_PATTERN = "(?:X509 |TRUSTED )?CERTIFICATE";
+
     private PemFiles() {}
 
     /** Returns the certificates, at least one, in the {@code file} that {@code flag} names. */
     public static List<X509Certificate> readCertificates(String flag, @Nullable Path file) {
         List<X509Certificate> certificates = new ArrayList<>();
         try {
-            for (byte[] block : decodeBlocks(readText(flag, file), "(?:X509 |TRUSTED )?CERTIFICATE")) {
+            String text = readText(flag, file);
+            List<byte[]> blocks = decodeBlocks(text, CERTIFICATE_LABEL_PATTERN);
+            if (countMatches(text, "-----BEGIN") != countMatches(text, "-----END")
+                    || countMatches(text, "-----BEGIN " + CERTIFICATE_LABEL_PATTERN + "-----") != blocks.size()) {
+                throw new ConfigurationException(
+                        "%s %s has an incomplete PEM block; copy the whole file again".formatted(flag, file));
+            }
+            for (byte[] block : blocks) {
                 certificates.add((X509Certificate)
                         CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(block)));
             }
@@ -72,6 +81,10 @@ public final class PemFiles {
                         "has %s, not PKCS #8 (BEGIN PRIVATE KEY); convert it with `openssl pkey -in FILE -out NEW_FILE`"
                                 .formatted(match.group()))
                 .orElse("has no PEM key (BEGIN PRIVATE KEY)");
+    }
+
+    private static long countMatches(String text, String pattern) {
+        return Pattern.compile(pattern).matcher(text).results().count();
     }
 
     private static List<byte[]> decodeBlocks(String text, String labelPattern) {

@@ -120,7 +120,7 @@ public final class ProxyOptions {
         try {
             listenAddress = InetAddress.getByName(listenHost);
         } catch (UnknownHostException failure) {
-            throw new ConfigurationException(
+            throw ConfigurationException.createTransient(
                     "--listen must be an address or a name of this host, got '%s'".formatted(listenHost), failure);
         }
         credentials = new Reloadable<>(

@@ -29,9 +29,10 @@ public final class Reloadable<T extends @Nullable Object> implements Supplier<T>
     /** @param loader reads {@code files}, or throws a {@link ConfigurationException} */
     public Reloadable(String description, List<Path> files, Supplier<T> loader) {
         this.description = description;
-        this.files = files;
+        // A pipe is read only once.
+        this.files = files.stream().filter(file -> !TextFiles.isPipe(file)).toList();
         this.loader = loader;
-        this.loadedAttributes = readAttributes(files);
+        this.loadedAttributes = readAttributes(this.files);
         this.lastAttributes = loadedAttributes;
         this.value = loader.get();
     }
@@ -65,6 +66,12 @@ public final class Reloadable<T extends @Nullable Object> implements Supplier<T>
             return;
         }
         try {
+            for (Path file : files) {
+                if (TextFiles.isPipe(file)) {
+                    throw new ConfigurationException(
+                            "%s must stay a regular file, but is a pipe or a device".formatted(file));
+                }
+            }
             value = loader.get();
             loadedAttributes = lastAttributes;
             failureMessage = null;

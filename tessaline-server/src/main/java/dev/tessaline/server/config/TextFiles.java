@@ -1,6 +1,7 @@
 package dev.tessaline.server.config;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -11,13 +12,18 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Helpers for the UTF-8 files that operators edit. */
 public final class TextFiles {
     private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+    /** A second read of a pipe would block or find nothing, and a reload reads all files of its kind again. */
+    private static final Map<Path, byte[]> PIPE_CONTENTS = new ConcurrentHashMap<>();
 
     private TextFiles() {}
 
@@ -28,11 +34,25 @@ public final class TextFiles {
 
     static String readText(String settingName, Path file, Charset charset) {
         try {
-            return removeByteOrderMark(Files.readString(file, charset));
+            byte[] bytes = PIPE_CONTENTS.get(file);
+            if (bytes == null) {
+                boolean isPipe = isPipe(file);
+                bytes = Files.readAllBytes(file);
+                if (isPipe) {
+                    PIPE_CONTENTS.put(file, bytes);
+                }
+            }
+            return removeByteOrderMark(
+                    charset.newDecoder().decode(ByteBuffer.wrap(bytes)).toString());
         } catch (IOException failure) {
             throw new ConfigurationException(
                     "cannot read %s %s: %s".formatted(settingName, file, describeFailure(failure)), failure);
         }
+    }
+
+    /** Returns whether {@code file} is a pipe or a device, such as the result of a shell's process substitution. */
+    static boolean isPipe(Path file) {
+        return Files.exists(file) && !Files.isRegularFile(file) && !Files.isDirectory(file);
     }
 
     /** Returns those of {@code files} whose flag is set. */

@@ -40,6 +40,7 @@ public final class TlsOptions {
     private @Nullable Path peerAuthorityFile;
 
     private final CertificateExpiry expiry = new CertificateExpiry();
+    private volatile List<X509Certificate> clientPortChain = List.of();
     private @Nullable Reloadable<@Nullable SslContext> clientPortContext;
     private @Nullable Reloadable<@Nullable Tls> peerContexts;
 
@@ -104,6 +105,7 @@ public final class TlsOptions {
         }
         List<X509Certificate> chain = PemFiles.readCertificates("--tls-cert-file", certificateFile);
         expiry.checkReplacement("--tls-cert-file", chain);
+        ServerChains.checkChain("--tls-cert-file " + certificateFile, chain, clientPortChain);
         PrivateKey key = PemFiles.readPrivateKey("--tls-key-file", keyFile, chain.getFirst());
         try {
             SslContext context = SslContextBuilder.forServer(key, chain).build();
@@ -114,7 +116,8 @@ public final class TlsOptions {
                             .endpointIdentificationAlgorithm(null)
                             .build(),
                     "--tls-key-file %s must be the key of --tls-cert-file %s".formatted(keyFile, certificateFile));
-            expiry.recordCertificate("--tls-cert-file", chain.getFirst());
+            expiry.recordChain("--tls-cert-file", chain);
+            clientPortChain = chain;
             return context;
         } catch (SSLException | IllegalArgumentException failure) {
             throw createLoadFailure(
@@ -149,8 +152,11 @@ public final class TlsOptions {
                     contexts.clientContext(),
                     "--peer-tls-key-file %s must be the key of --peer-tls-cert-file %s, which must be valid and signed by --peer-tls-ca-file %s"
                             .formatted(peerKeyFile, peerCertificateFile, peerAuthorityFile));
-            expiry.recordCertificate("--peer-tls-cert-file", chain.getFirst());
+            expiry.recordChain("--peer-tls-cert-file", chain);
             return contexts;
+        } catch (ConfigurationException failure) {
+            CertificateExpiry.checkValidity("--peer-tls-cert-file", chain);
+            throw failure;
         } catch (SSLException | IllegalArgumentException failure) {
             throw createLoadFailure(
                     "--peer-tls-cert-file %s, --peer-tls-key-file %s and --peer-tls-ca-file %s"

@@ -191,6 +191,11 @@ final class NodeRuntime {
                                 options.getAddressOptions().getAdvertisedAddress(),
                                 options.getRack(),
                                 options.getDataDirectory()));
+        if (options.getCredentials().get().clusterSecrets().isEmpty()
+                && !options.getCredentials().get().passwords().client().isEmpty()) {
+            log.warn(
+                    "without --cluster-secret-file, whoever reaches the peer port can join the cluster and read every key");
+        }
         loops.getControlLoop().execute(node::start);
     }
 
@@ -251,7 +256,8 @@ final class NodeRuntime {
                 () -> options.getCredentials().get().proxySecrets(),
                 peerTls,
                 heapBytes / 6,
-                Math.max(MIN_LARGE_FRAME_LIMIT_BYTES, heapBytes / 16));
+                Math.max(MIN_LARGE_FRAME_LIMIT_BYTES, heapBytes / 16),
+                !options.getCredentials().get().passwords().client().isEmpty());
     }
 
     private Node createNode(StorageEngine storage) {

@@ -10,6 +10,7 @@ import dev.tessaline.server.resp.session.Authenticator;
 import dev.tessaline.server.resp.session.ClientLibrary;
 import dev.tessaline.server.resp.session.ClientSession;
 import dev.tessaline.server.resp.session.ClientSession.Access;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The commands that set up or test a connection. */
 final class ConnectionCommands {
+    private static final Duration WRONG_PASSWORD_DELAY = Duration.ofMillis(100);
+
     private static final Reply PONG = Reply.ofStatus("PONG");
 
     private final String redisMode;
@@ -65,7 +68,10 @@ final class ConnectionCommands {
             int remainingCount = request.getArgumentCount() - index - 1;
             if (request.getKeyword(index).equals("auth") && remainingCount >= 2) {
                 user = request.getText(index + 1);
-                access = credentials.authenticate(user, request.getBytes(index + 2));
+                access = authenticateOrRefuse(request, user, request.getBytes(index + 2));
+                if (access == Access.NONE) {
+                    return;
+                }
                 index += 3;
             } else if (request.getKeyword(index).equals("setname") && remainingCount >= 1) {
                 name = parseClientName(request, index + 1);
@@ -116,10 +122,27 @@ final class ConnectionCommands {
                             + " Are you sure your configuration is correct?");
         }
         String user = hasUser ? request.getText(1) : Authenticator.DEFAULT_USER;
-        request.getSession().access =
-                credentials.authenticate(user, request.getArguments().getLast());
-        request.getSession().user = user;
-        request.complete(Reply.OK);
+        Access access =
+                authenticateOrRefuse(request, user, request.getArguments().getLast());
+        if (access != Access.NONE) {
+            request.getSession().access = access;
+            request.getSession().user = user;
+            request.complete(Reply.OK);
+        }
+    }
+
+    /** Returns {@link Access#NONE} for a wrong password. The refusal and all later commands then wait, which slows guessing. */
+    private Access authenticateOrRefuse(Request request, String user, byte[] password) {
+        try {
+            return credentials.authenticate(user, password);
+        } catch (CommandException refusal) {
+            request.getConnection().suspendDispatchUntilComplete(request);
+            request.getSession().transaction.markFailed();
+            request.getConnection()
+                    .getLoop()
+                    .schedule(WRONG_PASSWORD_DELAY, () -> request.completeIfFits(refusal.toReply()));
+            return Access.NONE;
+        }
     }
 
     private static void runSetInfo(Request request) {

@@ -12,6 +12,7 @@ import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.server.resp.connection.ClientConnection;
 import dev.tessaline.server.resp.connection.ClientSocket;
 import dev.tessaline.server.resp.connection.ServerState;
+import dev.tessaline.server.resp.connection.TlsRecordTracker;
 import dev.tessaline.server.resp.diagnostics.KeyRates;
 import dev.tessaline.server.resp.limits.AcceptLimiter;
 import dev.tessaline.server.resp.protocol.Reply;
@@ -235,7 +236,7 @@ public final class RespServer implements AutoCloseable {
     private void acceptConnection(Channel channel, boolean clusterPort) {
         SslContext sslContext = sslContextSource.get();
         if (sslContext != null) {
-            channel.pipeline().addLast(handshakes.createHandler(sslContext, channel));
+            channel.pipeline().addLast(new TlsRecordTracker(), handshakes.createHandler(sslContext, channel));
         }
         int loopIndex = loops.getDataLoops().stream()
                 .map(NettyEventLoop::getNettyLoop)

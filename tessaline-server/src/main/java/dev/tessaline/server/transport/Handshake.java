@@ -189,7 +189,7 @@ final class Handshake extends ByteToMessageDecoder {
         PeerNetworkSettings settings = network.settings();
         if (purpose.proxy
                 && settings.proxySecrets().get().isEmpty()
-                && !settings.secrets().get().isEmpty()) {
+                && (!settings.secrets().get().isEmpty() || settings.hasClientPassword())) {
             throw new WireFormatException("this node admits no proxy, because it has no --proxy-secret-file");
         }
         ByteBuffer transcript = createTranscript(opener ? 'A' : 'O');

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,6 +40,37 @@ class ReloadableTest implements EventLog {
 
         assertThat(credentials.get().passwords().client()).containsExactly("new", "old");
         assertThat(logLines).containsExactly("reloaded the secrets");
+    }
+
+    @Test
+    @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aSecretFromAPipeDoesNotBlockTheReloadOfAnother() throws Exception {
+        Path pipe = file.resolveSibling("pipe");
+        createPipe(pipe);
+        Process writer = new ProcessBuilder("sh", "-c", "echo root > \"$0\"", pipe.toString()).start();
+        credentials = NodeOptions.parseArguments(
+                        "--name=n",
+                        "--rack=r",
+                        "--data-dir=d",
+                        "--admin-password-file=" + pipe,
+                        "--password-file=" + file)
+                .getCredentials();
+        assertThat(writer.waitFor()).isZero();
+
+        Files.writeString(file, "changed");
+        pollFile();
+        assertThat(credentials.get().passwords().client()).containsExactly("changed");
+        assertThat(credentials.get().passwords().admin()).containsExactly("root");
+
+        Files.delete(file);
+        createPipe(file);
+        pollFile();
+        assertThat(credentials.isOutdated()).isTrue();
+    }
+
+    private static void createPipe(Path path) throws Exception {
+        assertThat(new ProcessBuilder("mkfifo", path.toString()).start().waitFor())
+                .isZero();
     }
 
     @Test

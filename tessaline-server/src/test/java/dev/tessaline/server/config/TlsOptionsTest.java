@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class TlsOptionsTest {
@@ -131,6 +132,103 @@ class TlsOptionsTest {
                 .hasMessageContaining("CN=node in --tls-cert-file is valid only from");
         assertThatThrownBy(options::createPeerContexts).hasMessageContaining("--peer-tls-cert-file is valid only from");
         assertThat(options.getExpiry().findProblem("n1")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0, lacks the intermediate",
+        "3, lacks the intermediate",
+        "20, incomplete PEM block",
+        "200, incomplete PEM block"
+    })
+    void rejectsAChainThatIsCutAfterItsLeaf(int remainingLength, String expectedMessage) throws Exception {
+        X509Bundle intermediate = createIntermediate(Duration.ofDays(365));
+        TlsOptions options = writeChain(intermediate.getCertificatePEM());
+        options.createClientPortContext();
+
+        writeChain(intermediate.getCertificatePEM().substring(0, remainingLength));
+
+        assertThatThrownBy(options::createClientPortContext).hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void rejectsATruncatedSecondAuthority() throws IOException {
+        TlsOptions options = createOptions(identity, authority);
+        Files.writeString(
+                directory.resolve("ca.pem"),
+                authority.getCertificatePEM() + unrelated.getCertificatePEM().substring(0, 200));
+
+        assertThatThrownBy(options::createPeerContexts).hasMessageContaining("incomplete PEM block");
+    }
+
+    @Test
+    void rejectsAChainWithAWrongSignature() throws Exception {
+        X509Bundle namesake = createIntermediate(Duration.ofDays(365));
+        createIntermediate(Duration.ofDays(365));
+
+        assertThatThrownBy(writeChain(namesake.getCertificatePEM())::createClientPortContext)
+                .hasMessageContaining("lacks a valid signature");
+    }
+
+    @Test
+    void rejectsACertificateForClientsOnly() throws Exception {
+        identity = new CertificateBuilder()
+                .subject("CN=node")
+                .addExtendedKeyUsageClientAuth()
+                .buildIssuedBy(authority);
+
+        assertThatThrownBy(createOptions(identity, authority)::createClientPortContext)
+                .hasMessageContaining("serverAuth");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsTheExpiryOfAnIntermediateCertificate(boolean peerPort) throws Exception {
+        X509Bundle intermediate = createIntermediate(Duration.ofHours(1));
+        TlsOptions options = writeChain(intermediate.getCertificatePEM());
+
+        assertThat(peerPort ? options.createPeerContexts() : options.createClientPortContext())
+                .isNotNull();
+
+        assertThat(options.getExpiry().findProblem("n1").orElseThrow().cause()).contains("CN=intermediate");
+        assertThat((long) options.getExpiry().getEarliestExpirySeconds())
+                .isEqualTo(
+                        intermediate.getCertificate().getNotAfter().toInstant().getEpochSecond());
+    }
+
+    /** The clock may be wrong, so the supervisor must start the node again. */
+    @ParameterizedTest
+    @CsvSource({"P2D, -P1D", "-P1D, P2D"})
+    void onlyAWrongDateAtTheStartIsTransient(Duration age, Duration remaining) throws Exception {
+        assertThatThrownBy(createOptions(identity, unrelated)::createPeerContexts)
+                .isInstanceOfSatisfying(
+                        ConfigurationException.class,
+                        failure -> assertThat(failure.isTransient()).isFalse());
+        assertThatThrownBy(writeCertificate(age, remaining)::createPeerContexts)
+                .isInstanceOfSatisfying(
+                        ConfigurationException.class,
+                        failure -> assertThat(failure.isTransient()).isTrue());
+    }
+
+    /** Also issues {@code identity} anew, for a year. */
+    private X509Bundle createIntermediate(Duration remaining) throws Exception {
+        X509Bundle intermediate = new CertificateBuilder()
+                .subject("CN=intermediate")
+                .setIsCertificateAuthority(true)
+                .notBefore(Instant.now().minus(Duration.ofDays(365)))
+                .notAfter(Instant.now().plus(remaining))
+                .buildIssuedBy(authority);
+        identity = new CertificateBuilder()
+                .subject("CN=node")
+                .notAfter(Instant.now().plus(Duration.ofDays(365)))
+                .buildIssuedBy(intermediate);
+        return intermediate;
+    }
+
+    private TlsOptions writeChain(String issuerText) throws IOException {
+        TlsOptions options = createOptions(identity, authority);
+        Files.writeString(directory.resolve("node.pem"), identity.getCertificatePEM() + issuerText);
+        return options;
     }
 
     private TlsOptions writeCertificate(Duration age, Duration remaining) throws Exception {

@@ -348,15 +348,25 @@ class RedirectTest {
                 .containsExactly("-MOVED", "+OK", "-NOTREADY", "-EXECABORT");
     }
 
+    @Test
+    void redirectsNoBlockWhoseCommandsAreAwaitedOneByOne() throws IOException {
+        setShare(0);
+
+        assertThat(client.runInline("MULTI")).isEqualTo("+OK");
+        assertThat(client.runInline("SET " + keys.getFirst() + " 1")).isEqualTo("+QUEUED");
+        assertThat(client.runInline("EXEC")).isEqualTo("*[+OK]");
+        assertThat(runBlock(keys.getFirst()).get(1)).startsWith("-MOVED ");
+    }
+
     /** Lettuce runs a transaction on the connection of one node, where a redirect is an error. */
     @Test
     void servesTheWatchOfALibraryThatKeepsItsConnection() throws IOException {
         client.runInline("CLIENT SETINFO LIB-NAME Lettuce");
         node.runOnControlLoop(() -> cluster.addMember(NodeState.NORMAL));
         fetchSlotsByEndpoint(node);
-        node.stopClock();
 
         for (String key : keys) {
+            node.advanceClock(Duration.ofMillis(200));
             assertThat(client.runInline("WATCH " + key)).isEqualTo("+OK");
             assertThat(runBlock(key)).containsExactly("+OK", "+QUEUED", "*[+OK]");
         }

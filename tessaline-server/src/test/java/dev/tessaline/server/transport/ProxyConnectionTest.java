@@ -87,6 +87,16 @@ class ProxyConnectionTest {
     }
 
     @Test
+    void aNodeWithOnlyPasswordsAdmitsNoProxy() throws Exception {
+        TestPeer node = new TestPeer(TestPeer.findFreePort(), 1, List.of(), List.of(), true);
+        peers.add(node);
+
+        sendStore(startProxy(""), node, 1);
+
+        assertRejected(node);
+    }
+
+    @Test
     void aProxyCannotUseTheStampOfAMember() throws Exception {
         TestPeer node = startNode(List.of(PROXY_SECRET));
         BlockingQueue<Store> stores = collectStores(node);

@@ -40,13 +40,24 @@ final class TestPeer implements AutoCloseable, Metrics {
     }
 
     TestPeer(int peerPort, long clusterId, List<String> secrets, List<String> proxySecrets) throws IOException {
+        this(peerPort, clusterId, secrets, proxySecrets, false);
+    }
+
+    TestPeer(int peerPort, long clusterId, List<String> secrets, List<String> proxySecrets, boolean hasClientPassword)
+            throws IOException {
         address = new NodeAddress("localhost", peerPort - 1000);
         process = new LocalProcess(peerPort, () -> 0);
         process.setIdentity(clusterId, new NodeId(peerPort), 1);
         InetSocketAddress listenAddress = new InetSocketAddress(InetAddress.getLoopbackAddress(), peerPort);
         network = new PeerNetwork(
                 new PeerNetworkSettings(
-                        listenAddress, () -> secrets, () -> proxySecrets, () -> null, 3 << 20, 32 << 20),
+                        listenAddress,
+                        () -> secrets,
+                        () -> proxySecrets,
+                        () -> null,
+                        3 << 20,
+                        32 << 20,
+                        hasClientPassword),
                 loops,
                 process,
                 this);

@@ -63,7 +63,7 @@ public final class ClientConnection {
     private final SlowClientMonitor monitor;
     private @Nullable Redirector redirector;
     private @Nullable MapSubscription subscription;
-    private boolean mapPushAwaitsWatch;
+    private boolean mapPushDeferred;
     private ArrayDeque<UnansweredCommand> requests = new ArrayDeque<>();
     private @Nullable UnansweredCommand blockingRequest;
     private long requestCount;
@@ -217,7 +217,7 @@ public final class ClientConnection {
     /** Queues the {@link MapSubscription}'s message if one is due. It waits for a later call while a command has not started. */
     public void pushMapChanges() {
         Redirector current = session.subscribesToMap && session.resp3 ? findRedirector() : null;
-        mapPushAwaitsWatch = current != null && session.transaction.findWatch() != null;
+        mapPushDeferred = current != null && (session.transaction.findWatch() != null || admission.hasPendingCommand());
         if (current == null || socket.isClosing() || refusingInput || admission.hasPendingCommand()) {
             return;
         }
@@ -231,8 +231,8 @@ public final class ClientConnection {
     }
 
     /** A client that runs one transaction after another would otherwise have a watch at almost every periodic call. */
-    private boolean pushMapChangesAfterWatch() {
-        if (!mapPushAwaitsWatch || session.transaction.findWatch() != null || admission.hasPendingCommand()) {
+    private boolean pushDeferredMapChanges() {
+        if (!mapPushDeferred || session.transaction.findWatch() != null || admission.hasPendingCommand()) {
             return false;
         }
         pushMapChanges();
@@ -421,7 +421,7 @@ public final class ClientConnection {
         stepsUntilClockRead = SHORT_STEPS_PER_CLOCK_READ;
         while (writeNextReply()
                 || admission.startNextPart(nowNanos)
-                || pushMapChangesAfterWatch()
+                || pushDeferredMapChanges()
                 || dispatchNextRequest()) {
             if (--stepsUntilClockRead <= 0) {
                 stepsUntilClockRead = SHORT_STEPS_PER_CLOCK_READ;

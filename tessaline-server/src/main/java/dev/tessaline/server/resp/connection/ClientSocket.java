@@ -198,7 +198,13 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter implements 
             return;
         }
         boolean sentOutput = writer.pollProgress();
-        boolean stalled = writer.isBlocked() ? !sentOutput : reader.isAwaitingClient() && !receivedInput;
+        boolean awaitsClient = reader.isAwaitingClient();
+        TlsRecordTracker tlsRecords = channel.pipeline().get(TlsRecordTracker.class);
+        if (tlsRecords != null) {
+            receivedInput |= tlsRecords.pollInput();
+            awaitsClient |= tlsRecords.hasPartialRecord() && !reader.hasInput();
+        }
+        boolean stalled = writer.isBlocked() ? !sentOutput : awaitsClient && !receivedInput;
         int graceCheckCount = connection.isRefusingInput() && receivedInput ? MAX_REFUSED_INPUT_CHECKS : 0;
         receivedInput = false;
         stalledCheckCount = stalled ? stalledCheckCount + 1 : 0;

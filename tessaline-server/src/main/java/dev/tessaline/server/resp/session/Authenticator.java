@@ -37,8 +37,10 @@ public final class Authenticator {
         throw new CommandException("WRONGPASS invalid username-password pair or user is disabled.");
     }
 
+    /** A proxy may have a client password and no admin password. Nobody can then administer it. */
     private Access getDefaultUserAccess() {
-        return passwords.get().admin().isEmpty() ? Access.ADMIN : Access.DATA;
+        Passwords accepted = passwords.get();
+        return accepted.admin().isEmpty() && accepted.client().isEmpty() ? Access.ADMIN : Access.DATA;
     }
 
     /** The time of each comparison depends only on the length of {@code actual}. */

@@ -62,11 +62,7 @@ public final class MapSubscription {
         }
         // node-redis cannot parse the endpoint of an IPv6 address.
         rangesByTarget.keySet().removeIf(target -> target.host().contains(":"));
-        if (rangesByTarget.isEmpty()) {
-            return null;
-        }
-        redirector.recordMapPush(view);
-        return createMessage(view, rangesByTarget);
+        return rangesByTarget.isEmpty() ? null : createMessage(view, rangesByTarget);
     }
 
     private static BitSet unite(BitSet first, BitSet second) {

@@ -115,9 +115,6 @@ public final class Redirector {
     /** The local slots during the present run of misrouted commands. A change of them starts a new run. */
     private @Nullable BitSet runSlots;
 
-    /** The local slots at the last {@code SMIGRATED} message. */
-    private @Nullable BitSet pushedSlots;
-
     private long runStartNanos;
     private long runEndNanos;
     private boolean redirectDue;
@@ -177,8 +174,9 @@ public final class Redirector {
             int earlierCount,
             boolean hasLaterInput,
             long nowNanos) {
-        // The commands of a watched block run as one, which the client awaits.
-        if (!hasWatch() || !session.transaction.isOpen()) {
+        // A watched block runs as one command, which the client awaits. A library that pins it throws on a redirect, so
+        // it should keep its map like any other with dependent commands.
+        if (session.library.pinsTransactions() || !hasWatch() || !session.transaction.isOpen()) {
             pipeline.observeCommand(
                     firstKeyToken, effect.isRead() ? Effect.READ : effect, earlierCount, hasLaterInput, nowNanos);
         }
@@ -204,6 +202,7 @@ public final class Redirector {
         }
         // The peers already omit this node from their maps.
         if (effect == Effect.WATCH
+                && !session.library.pinsTransactions()
                 && hints.getDrain().hasBegun()
                 && view.localState() != LocalState.STOPPING
                 && canDelayWatch(command, nowNanos)) {
@@ -216,7 +215,9 @@ public final class Redirector {
             return null;
         }
         hints.getDrain().recordCommand();
-        boolean mustStay = batchHasBlock || (hasWatch() && effect != Effect.WATCH);
+        // phpredis awaits each command of a block. After a redirect there, it assigns replies to the wrong commands.
+        boolean inAwaitedBlock = session.transaction.isOpen() && earlierCount == 0 && !hasLaterInput;
+        boolean mustStay = batchHasBlock || inAwaitedBlock || (hasWatch() && effect != Effect.WATCH);
         if (earlier != null && followsRedirect) {
             if (earlier.isCurrent(view, slot) && !mustStay) {
                 return createRedirect(view, slot, command);
@@ -282,18 +283,12 @@ public final class Redirector {
         return session.transaction.findWatch() != null;
     }
 
-    void recordMapPush(SlotView view) {
-        pushedSlots = view.localSlots();
-    }
-
     /**
      * Returns whether a misrouted {@code WATCH} is redirected even if no other command would be. A client that should keep
      * its map is exempt, unless it has already been told to reload it.
      */
-    @SuppressWarnings("ReferenceEquality") // The instance identifies the version of the local slots.
     private boolean mayLoseWatchByReload(SlotView view, long nowNanos) {
-        return pushedSlots == view.localSlots()
-                || (!session.library.pinsTransactions() && (redirected != null || !mustKeepMap(view, nowNanos)));
+        return !session.library.pinsTransactions() && (redirected != null || !mustKeepMap(view, nowNanos));
     }
 
     /** The redirect waits until all nodes have the same map, since the reload that it starts could move the slot again. */

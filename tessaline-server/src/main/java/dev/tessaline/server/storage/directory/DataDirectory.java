@@ -18,6 +18,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The layout of a data directory, its format version, and the lock that gives one process exclusive use of it. */
 public final class DataDirectory implements Closeable {
@@ -34,6 +36,10 @@ public final class DataDirectory implements Closeable {
             "tessaline-data 6",
             "tessaline-data 7");
 
+    private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
+    private static final String MODE_ATTRIBUTE = "unix:mode";
+    private static final int GROUP_BITS = 0b111_000;
+    private static final int OTHER_USER_BITS = 0b111;
     private static final String LOCK_NAME = "LOCK";
     private static final String DAMAGED_NAME = "damaged";
     private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
@@ -58,7 +64,12 @@ public final class DataDirectory implements Closeable {
         if (Files.exists(path) && !Files.isDirectory(path)) {
             throw new IOException("data directory %s is not a directory".formatted(path));
         }
+        boolean isNew = Files.notExists(path);
         Path root = Files.createDirectories(path).toRealPath();
+        // An existing root may hold the files of other programs, so only its subdirectories are restricted.
+        if (isNew) {
+            excludeOtherUsers(root);
+        }
         // Closing a second channel to the lock file would release the lock that this process holds through the first.
         if (LOCKED_PATHS.contains(root)) {
             throw createLockedError(root);
@@ -146,7 +157,23 @@ public final class DataDirectory implements Closeable {
         checkNotReplaced();
         for (Path path : paths) {
             DurableFiles.createDirectories(path);
+            excludeOtherUsers(path);
             recordFileKey(path);
+        }
+    }
+
+    /** Leaves {@code directory} to its owner if every user has access. Access for its group alone is the operator's choice. */
+    private static void excludeOtherUsers(Path directory) {
+        try {
+            int mode = (Integer) Files.getAttribute(directory, MODE_ATTRIBUTE);
+            if ((mode & OTHER_USER_BITS) != 0) {
+                Files.setAttribute(directory, MODE_ATTRIBUTE, mode & ~(GROUP_BITS | OTHER_USER_BITS));
+            }
+        } catch (IOException failure) {
+            LOG.warn(
+                    "other users of this machine may be able to read {}; run `chmod go=` on it as its owner ({})",
+                    directory,
+                    failure.getMessage());
         }
     }
 
