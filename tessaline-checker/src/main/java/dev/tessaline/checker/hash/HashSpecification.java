@@ -70,6 +70,7 @@ record HashSpecification(long maxWriteTimeMillis, boolean includesLevel5) {
                     .flatMap(present -> listStepSuccessors(present, command, commandReply, reportTimeMillis).stream())
                     .distinct()
                     .toList();
+            lastReportTimeMillis = command instanceof ReportFields report ? report.eventTimeMillis() : reportTimeMillis;
         }
         return states;
     }

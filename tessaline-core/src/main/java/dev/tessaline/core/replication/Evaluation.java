@@ -191,9 +191,9 @@ final class Evaluation {
     }
 
     /**
-     * Like {@link #repeatOn}, if a blind write has replaced the attempt or the record that beat it. The requests from the
-     * first SET on do not depend on which, so they count as made just before that write. The others fail, apart from reads
-     * of a settled base.
+     * Like {@link #repeatOn}, if a blind write has replaced the attempt or the record that beat it. The requests from a
+     * SET on do not depend on which, up to one that depends on the floor, so they count as made just before that write. The
+     * others fail, apart from reads of a settled base.
      */
     Evaluation repeatBeforeBlindWrite(KeyState present) {
         Evaluation repetition = repeatOn(present);
@@ -259,6 +259,9 @@ final class Evaluation {
         for (int index = 0; index < steps.size() && request != null; index++, request = request.next) {
             Step step = steps.get(index);
             unknown &= request.getKind() != KeyRequest.Kind.SET;
+            unknown |= overwritten
+                    && request.getKind() == KeyRequest.Kind.UPDATE
+                    && request.getUpdate().dependsOnFloor();
             if (!unknown || (request.isRead() && baseSettled && !step.followsChange)) {
                 setResult(request, step, version);
             } else {

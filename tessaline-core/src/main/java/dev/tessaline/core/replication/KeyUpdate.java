@@ -37,6 +37,11 @@ public interface KeyUpdate {
         return OptionalLong.empty();
     }
 
+    /** Returns whether the result can depend on the floor of the key, which a SET does not reset. */
+    default boolean dependsOnFloor() {
+        return getEventTimeMillis().isPresent();
+    }
+
     /**
      * Returns an id with which the update takes effect at most once, however often it is sent. It then always counts
      * as a change. A repetition gets the {@link UpdateResult#number} of the first attempt, or UNCERTAIN without any

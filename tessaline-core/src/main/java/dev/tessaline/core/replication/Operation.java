@@ -76,6 +76,15 @@ abstract class Operation {
      */
     abstract void handleMissedVotes(Version promise);
 
+    /**
+     * Returns whether a store of a report should await every replica, since it may have met a wrong floor.
+     *
+     * @param highestVersion the highest version or promise in the replies
+     */
+    boolean needsAllReplies(Version highestVersion, boolean belowPurgedRound) {
+        return false;
+    }
+
     /** Returns whether a write of the batch may have taken effect, or may do so later. The batch then cannot change. */
     abstract boolean isPossiblyApplied();
 

@@ -312,6 +312,9 @@ final class ProposalOperation extends Operation {
             // Once the report may have been read, a floor above it is that of a concurrent write, whatever its clock
             // said.
             boolean exposed = reportAccepted || state.getHistory().root().equals(findNewestReport());
+            if (!exposed && tryFailAsUncertain(state, time, result)) {
+                return null;
+            }
             return Evaluation.evaluateReports(batch.getFirst(), base, state, time, !exposed);
         }
         if (attempts.retainsLargeResults()) {
@@ -319,6 +322,23 @@ final class ProposalOperation extends Operation {
         }
         return Evaluation.evaluate(
                 getFirstUnanswered(), base, state, time, isPossiblyApplied() ? null : batch, context.clock());
+    }
+
+    /** Ends a batch of reports below a wrong floor, if a blind write has erased whether their own store was read. */
+    private boolean tryFailAsUncertain(KeyState state, UpdateTime time, QueryResult result) {
+        Version root = state.getHistory().root();
+        if (root.compareTo(findNewestReport()) < 0
+                || !ResetEventTime.hasWrongFloor(state.getWriteInfo(), time)
+                || !predecessor.getStoreRound().mayHaveExposedReport(root, result)) {
+            return false;
+        }
+        timeAdmission.recordWrongFloor(batch.getKey().getToken());
+        var failure = new RequestException(
+                RequestException.Kind.UNCERTAIN,
+                "the report may or may not have been applied before the last write: "
+                        + ResetEventTime.describeWrongFloor(state.getWriteInfo()));
+        batch.refuseRequests(_ -> failure);
+        return true;
     }
 
     /** Returns whether the accept would store the base's value, which a new query must load first, and starts that. */

@@ -92,5 +92,10 @@ public enum ResetEventTime implements KeyUpdate, Encodable {
     }
 
     @Override
+    public boolean dependsOnFloor() {
+        return true;
+    }
+
+    @Override
     public void encode(WireWriter writer) {}
 }

@@ -3,7 +3,9 @@ package dev.tessaline.core.replication;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.WriteInfo;
 import dev.tessaline.core.time.ClusterClock;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +19,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A query also shows whether this node's time is behind after a pause. So one precedes the refusal of an event time,
  * and follows if replicas refuse a relative expiry as outdated.
+ *
+ * <p>A report below a wrong floor gets ERR only if no client can have read it. Otherwise it is UNCERTAIN, and the key's next
+ * reports query first.
  */
 final class SetNewerOperation extends Operation {
+    /** Tombstones are purged after a minute, so a purged round above a more recent event time stems from wrong clocks. */
+    private static final long RECENT_REPORT_AGE_MILLIS = 30_000;
+
     private @Nullable KeyRequest newest;
     private int ignoredCount;
 
@@ -31,7 +39,8 @@ final class SetNewerOperation extends Operation {
         updateTime();
         if (!now.isKnown()) {
             timeAdmission.deferBatch(batch);
-        } else if (timeAdmission.hasRefusal(batch, null, now)) {
+        } else if (timeAdmission.hasRefusal(batch, null, now)
+                || timeAdmission.isKnownWrongFloor(batch.getKey().getToken())) {
             startQuery();
         } else {
             storeReport(selectNewest());
@@ -71,7 +80,7 @@ final class SetNewerOperation extends Operation {
     void handleQueryResult(QueryResult result) {
         if (newest == null) {
             if (admitBatch(null)) {
-                storeReport(selectNewest());
+                storeUnlessBelowWrongFloor(selectNewest(), result);
             }
             return;
         }
@@ -96,6 +105,25 @@ final class SetNewerOperation extends Operation {
         } else {
             new ProposalOperation(this).handleQueryResult(result);
         }
+    }
+
+    private void storeUnlessBelowWrongFloor(KeyRequest report, QueryResult result) {
+        WriteInfo info = KeyState.of(result.getLatest().toRecord()).getWriteInfo();
+        if (!info.admitsReport(report.getRecord().getVersion())
+                && ResetEventTime.hasWrongFloor(info, timeAdmission.getUpdateTime(now))) {
+            new ProposalOperation(this).handleQueryResult(result);
+        } else {
+            timeAdmission.forgetWrongFloor(batch.getKey().getToken());
+            storeReport(report);
+        }
+    }
+
+    @Override
+    boolean needsAllReplies(Version highestVersion, boolean belowPurgedRound) {
+        return ResetEventTime.mayBeWrongFloor(highestVersion, timeAdmission.getUpdateTime(now))
+                || (belowPurgedRound
+                        && Objects.requireNonNull(newest).getEventTimeMillis()
+                                > now.getEarliestMillis() - RECENT_REPORT_AGE_MILLIS);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.tessaline.core.replication;
 
 import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.protocol.Reply;
 import dev.tessaline.core.replication.protocol.ReplyStatus;
@@ -11,6 +12,8 @@ import dev.tessaline.core.replication.routing.Peer;
 import dev.tessaline.core.replication.routing.Route;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.Version;
+import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +53,17 @@ final class StoreRound extends Round {
     private @Nullable Version supersedingVersion;
     private Version highestPromise = Version.NONE;
 
+    /** Whether a replica may hold a report of this operation as its record, with no promise above it. */
+    private boolean reportHeld;
+
+    /** The lowest promise that has denied a report its vote. That replica may hold the report all the same. */
+    private @Nullable Version lowestPromise;
+
+    /** The replies so far, while the round has its outcome and awaits the others. */
+    private @Nullable ReplySet decidedReplies;
+
+    private boolean waitedForAllReplies;
+
     StoreRound(Operation operation) {
         super(operation.rounds, new ReplicaRequest(RequestKind.STORE, operation.batch.getKey()));
         this.operation = operation;
@@ -86,6 +100,8 @@ final class StoreRound extends Round {
 
     private void sendStores(Kind newKind, boolean otherRackFirst, Route route) {
         kind = newKind;
+        waitedForAllReplies = false;
+        decidedReplies = null;
         awaitingOtherRack = otherRackFirst;
         supersedingVersion = null;
         if (!highestPromise.isNone()) {
@@ -106,6 +122,9 @@ final class StoreRound extends Round {
 
     @Override
     protected boolean acceptReply(Reply reply, int index) {
+        if (kind == Kind.REPORT) {
+            recordReportReply(reply);
+        }
         if (reply.getStatus() == ReplyStatus.SUPERSEDED) {
             Version version = reply.getRecord().getVersion();
             supersedingVersion = supersedingVersion == null ? version : Version.max(supersedingVersion, version);
@@ -118,12 +137,43 @@ final class StoreRound extends Round {
         return true;
     }
 
+    private void recordReportReply(Reply reply) {
+        switch (reply.getStatus()) {
+            case SUPERSEDED, BELOW_PURGED_ROUND, DEADLINE_PASSED -> {}
+            case OUTBID -> {
+                if (lowestPromise == null || reply.getPromise().compareTo(lowestPromise) < 0) {
+                    lowestPromise = reply.getPromise();
+                }
+            }
+            // An owner that does not vote yet writes what it refuses.
+            case NOT_OWNER -> reportHeld |= reply.getState().state().role() == Role.OWNER;
+            default -> reportHeld = true;
+        }
+    }
+
+    /**
+     * Returns whether a client may have read a report of this round, before the blind write {@code root} replaced it. One
+     * replica that holds it suffices for that, since a read or a proposal spreads it to the others.
+     *
+     * @param result a later query, whose record descends from {@code root}
+     */
+    boolean mayHaveExposedReport(Version root, QueryResult result) {
+        // Only a ballot above a replica's promise can expose its record. That is above the root, or the query shows it.
+        return reportHeld
+                || (lowestPromise != null
+                        && lowestPromise.compareTo(root) < 0
+                        && (!result.isStoredByQuorum() || result.getPromise().compareTo(lowestPromise) > 0));
+    }
+
     @Override
     protected boolean evaluateReplies(ReplySet replySet) {
         if (replySet.hasStoreQuorum()
                 && (kind == Kind.WRITE_BACK
                         || kind == Kind.CONFIRMATION
                         || replySet.hasNodeMajority(table.getCluster()))) {
+            if (supersedingVersion != null && tryAwaitAllReplies(replySet)) {
+                return false;
+            }
             finishWithQuorum();
             if (kind == Kind.CONFIRMATION) {
                 operation.handleConfirmation(supersedingVersion == null);
@@ -141,11 +191,43 @@ final class StoreRound extends Round {
                     + replySet.countRefusals(ReplyStatus.DEADLINE_PASSED);
         }
         if (hasLostQuorum(refusalCount)) {
+            if (tryAwaitAllReplies(replySet)) {
+                return false;
+            }
             finish();
             operation.handleMissedVotes(highestPromise);
             return true;
         }
         return false;
+    }
+
+    /** Returns whether the outcome of a report waits for further replies, which it does for the longest hedge delay at most. */
+    private boolean tryAwaitAllReplies(ReplySet replySet) {
+        if (kind != Kind.REPORT) {
+            return false;
+        }
+        if (waitedForAllReplies
+                || reportHeld
+                || !operation.needsAllReplies(
+                        Version.max(highestPromise, supersedingVersion == null ? Version.NONE : supersedingVersion),
+                        replySet.countRefusals(ReplyStatus.BELOW_PURGED_ROUND) > 0)
+                || !askAllNodes()) {
+            reportHeld |= !hasAllReplies();
+            return false;
+        }
+        if (decidedReplies == null) {
+            long roundId = request.getRoundId();
+            table.getLoop().schedule(Duration.ofNanos(table.getMaxHedgeDelayNanos()), () -> endWait(roundId));
+        }
+        decidedReplies = replySet;
+        return true;
+    }
+
+    private void endWait(long roundId) {
+        if (isRunning() && request.getRoundId() == roundId) {
+            waitedForAllReplies = true;
+            var _ = evaluateReplies(Objects.requireNonNull(decidedReplies));
+        }
     }
 
     @Override

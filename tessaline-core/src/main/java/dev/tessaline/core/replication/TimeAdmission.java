@@ -8,6 +8,8 @@ import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
 import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,11 @@ final class TimeAdmission {
     private static final long MAX_PLAIN_WRITE_ERROR_MILLIS = 2400;
 
     private static final long FAR_FUTURE_MARGIN_MILLIS = 10_000;
+
+    private static final int MAX_WRONG_FLOOR_COUNT = 4096;
+
+    /** The tokens of the keys whose reports query first, oldest first. */
+    private final SequencedSet<Long> wrongFloorTokens = new LinkedHashSet<>();
 
     private final ClusterClock clock;
     private final EventLoop loop;
@@ -76,6 +83,21 @@ final class TimeAdmission {
                 getMaxLeadMillis(),
                 ReplicationSettings.DEFAULT.maxEventTimeLead().toMillis());
         return new UpdateTime(now, now.getLatestMillis() + leadMillis + FAR_FUTURE_MARGIN_MILLIS);
+    }
+
+    void recordWrongFloor(long token) {
+        wrongFloorTokens.addLast(token);
+        if (wrongFloorTokens.size() > MAX_WRONG_FLOOR_COUNT) {
+            wrongFloorTokens.removeFirst();
+        }
+    }
+
+    void forgetWrongFloor(long token) {
+        wrongFloorTokens.remove(token);
+    }
+
+    boolean isKnownWrongFloor(long token) {
+        return !wrongFloorTokens.isEmpty() && wrongFloorTokens.contains(token);
     }
 
     /** Ends the operation of {@code batch}, and runs its requests again when the time may be known. */

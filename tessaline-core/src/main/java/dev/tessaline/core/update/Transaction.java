@@ -6,6 +6,7 @@ import dev.tessaline.core.replication.KeyUpdate;
 import dev.tessaline.core.replication.Revision;
 import dev.tessaline.core.replication.UpdateResult;
 import dev.tessaline.core.replication.UpdateTime;
+import dev.tessaline.core.replication.command.ChangeExpiry;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireReader;
@@ -54,6 +55,7 @@ public record Transaction(@Nullable Revision watchedRevision, List<KeyUpdate> up
         KeyState changedState = null;
         long copiedBytes = 0;
         int largestResultBytes = 0;
+        long eventTimeMillis = Long.MAX_VALUE;
         for (KeyUpdate update : updates) {
             KeyState present = changedState == null ? state : changedState;
             copiedBytes += Objects.requireNonNullElse(present.getValue(), new byte[0]).length;
@@ -63,7 +65,10 @@ public record Transaction(@Nullable Revision watchedRevision, List<KeyUpdate> up
                                         + " no command of this block was applied")
                                 .formatted(MAX_COPIED_BYTES));
             }
-            UpdateResult result = update.apply(present, time);
+            UpdateResult result = update instanceof ChangeExpiry change
+                    ? change.applyAfterReport(present, time, eventTimeMillis)
+                    : update.apply(present, time);
+            eventTimeMillis = update.getEventTimeMillis().orElse(eventTimeMillis);
             int previousSize = results.size();
             KeyUpdateCodec.INSTANCE.writeResult(results, result);
             largestResultBytes = Math.max(largestResultBytes, results.size() - previousSize);

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One client request and, once it is done, its result. */
@@ -20,7 +19,6 @@ public final class Call {
     private @Nullable Outcome outcome;
     private @Nullable RequestException failure;
     private int valueId;
-    private BooleanSupplier mayErrorFollowEffect = () -> false;
     private String description = "a call";
     private final Map<String, Runnable> handlersByError = new HashMap<>();
     private KeyReply reply = new KeyReply.Acknowledgement();
@@ -66,11 +64,6 @@ public final class Call {
         handlersByError.put(message, handler);
     }
 
-    /** Lets the call take effect before its reply although that is ERR, if {@code condition} holds then. */
-    void allowEffectBeforeError(BooleanSupplier condition) {
-        mayErrorFollowEffect = condition;
-    }
-
     void completeWithFailure(RequestException cause) {
         Runnable handler = handlersByError.get(cause.getMessage());
         if (handler != null) {
@@ -94,8 +87,7 @@ public final class Call {
     /** Records the outcome of this call, once it has one, as that of {@code keyCall}. */
     void recordOutcomeIn(KeyHistory history, KeyCall keyCall) {
         addListener(() -> {
-            boolean refusedWithError = failure != null && failure.getKind() == RequestException.Kind.ERR;
-            if (outcome == Outcome.OK || (refusedWithError && mayErrorFollowEffect.getAsBoolean())) {
+            if (outcome == Outcome.OK) {
                 history.recordReply(keyCall, reply);
             } else if (outcome == Outcome.REFUSED) {
                 history.recordRefusal(keyCall);

@@ -32,7 +32,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -48,7 +47,6 @@ public final class MixedKeyClient {
 
     private final Key key;
     private final boolean hasReports;
-    private final boolean correctClusterTime;
     private final KeyHistory history;
     private final ReplicaMonitor monitor;
     private final Connections connections;
@@ -56,10 +54,6 @@ public final class MixedKeyClient {
     private int operandCount;
     private @Nullable String lastSeenValue;
     private long tick;
-    private int blindWriteCount;
-
-    /** The blind writes that are in progress or uncertain. */
-    private int unresolvedBlindWriteCount;
 
     /** The latest start among the calls that have completed and changed the key. */
     private long lastChangeStartTick;
@@ -68,15 +62,13 @@ public final class MixedKeyClient {
      * Describes one key.
      *
      * @param hasReports whether the key gets reports. A first report can have a lower version than a purged tombstone.
-     * @param correctClusterTime whether the clocks of at most one rack are wrong
      * @param maxWriteTimeMillis bounds the cluster time of every write so far
      */
-    public record Settings(boolean hasReports, boolean correctClusterTime, LongSupplier maxWriteTimeMillis) {}
+    public record Settings(boolean hasReports, LongSupplier maxWriteTimeMillis) {}
 
     MixedKeyClient(Key key, Settings settings, KeyHistory history, ReplicaMonitor monitor, Connections connections) {
         this.key = key;
         this.hasReports = settings.hasReports;
-        this.correctClusterTime = settings.correctClusterTime;
         this.history = history;
         this.monitor = monitor;
         this.connections = connections;
@@ -178,14 +170,6 @@ public final class MixedKeyClient {
         }
     }
 
-    /** Returns whether another write that may be blind has overlapped {@code call} so far. */
-    private BooleanSupplier trackBlindWrite(Call call) {
-        boolean startedAlone = unresolvedBlindWriteCount++ == 0;
-        int writeNumber = ++blindWriteCount;
-        call.addListener(() -> unresolvedBlindWriteCount -= call.getOutcome() == Outcome.UNCERTAIN ? 0 : 1);
-        return () -> !startedAlone || writeNumber != blindWriteCount;
-    }
-
     /** The calls of one connection. */
     public final class Pipeline {
         private final Connections.Connection connection;
@@ -248,7 +232,7 @@ public final class MixedKeyClient {
             Supplier<KeyReply> reply = reportBounds.beginReport(eventTimeMillis);
             ReplicaMonitor.Request request = beginMonitoring();
             connections.announceReportRestore(key);
-            Call reportCall = this.<WriteResult>sendCommand(
+            return this.<WriteResult>sendCommand(
                     expiry.equals(Expiry.NONE) ? set : set.withExpiry(),
                     (service, call) -> service.setNewer(key, report, call),
                     _ -> {
@@ -257,10 +241,6 @@ public final class MixedKeyClient {
                         }
                         return reply.get();
                     });
-            // As documented, a blind write under wrong clocks can replace a report and then make it get ERR.
-            BooleanSupplier overlapsBlindWrite = trackBlindWrite(reportCall);
-            reportCall.allowEffectBeforeError(() -> !correctClusterTime && overlapsBlindWrite.getAsBoolean());
-            return reportCall;
         }
 
         /** A RESTOREREPORT that keeps a later value shows that the key exists. */
@@ -324,16 +304,12 @@ public final class MixedKeyClient {
                 BiConsumer<KeyValueService, ClientCall<WriteResult>> write,
                 Function<WriteResult, KeyReply> toReply) {
             ReplicaMonitor.Request request = beginMonitoring();
-            Call call = this.<WriteResult>sendCommand(command, write, result -> {
+            return this.<WriteResult>sendCommand(command, write, result -> {
                 if (request != null) {
                     request.completeWrite(result.version());
                 }
                 return toReply.apply(result);
             });
-            if (command.type() == KeyCommand.Type.SET || !Connections.canPropose(connection.node())) {
-                var _ = trackBlindWrite(call);
-            }
-            return call;
         }
 
         private void sendUpdate(Call call, KeyUpdate update, Function<UpdateResult, KeyReply> toReply) {

@@ -218,9 +218,7 @@ final class MixedWorkload {
                 commands.add(random.nextBoolean() ? Command.SET : Command.DEL);
             }
             keyClient = client.createMixedKeyClient(
-                    key,
-                    new MixedKeyClient.Settings(
-                            hasReports, correctClusterTime, MixedWorkload.this::getMaxWriteTimeMillis));
+                    key, new MixedKeyClient.Settings(hasReports, MixedWorkload.this::getMaxWriteTimeMillis));
             allClients.add(keyClient);
             client.addBackedUpKey(key, keyClient::beginBackupRead);
         }

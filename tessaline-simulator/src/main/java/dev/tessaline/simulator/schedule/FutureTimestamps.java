@@ -42,8 +42,7 @@ final class FutureTimestamps {
         List<Key> wrongFloorKeys = IntStream.range(0, SET_KEY_COUNT)
                 .mapToObj(index -> Key.of("wrong-floor-" + index))
                 .filter(key -> cluster.awaitReply(cluster.getClient()
-                                .createMixedKeyClient(
-                                        key, new MixedKeyClient.Settings(true, false, () -> Long.MAX_VALUE))
+                                .createMixedKeyClient(key, new MixedKeyClient.Settings(true, () -> Long.MAX_VALUE))
                                 .openPipeline(context.random.drawElement(members))
                                 .startSet(Expiry.NONE))
                         .isSuccessful())

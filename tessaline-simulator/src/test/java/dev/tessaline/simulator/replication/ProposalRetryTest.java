@@ -2,9 +2,11 @@ package dev.tessaline.simulator.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.KeyState;
 import dev.tessaline.core.replication.KeyUpdate;
 import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.core.replication.RestoreReport;
 import dev.tessaline.core.replication.Revision;
 import dev.tessaline.core.replication.UpdateResult;
 import dev.tessaline.core.replication.UpdateTime;
@@ -131,6 +133,76 @@ class ProposalRetryTest extends ProposalFixture {
 
         cluster.awaitResult(report);
         assertThat(readValue()).isEqualTo("11");
+    }
+
+    @ParameterizedTest(name = "a proposal follows the SET: {0}")
+    @ValueSource(booleans = {false, true})
+    void aReportThatWasReadIsNotRefusedUnderTheWrongFloorOfABlindWrite(boolean proposalFollows) {
+        long eventTimeMillis = cluster.simulation.getTrueTimeMillis();
+        NetworkRule stores = holdRecords(proposer, second, third);
+        var report = proposer.setNewer(KEY, eventTimeMillis, "10");
+        runFor(120);
+        dropQueries(reader, third);
+        assertThat(readValue()).isEqualTo("10");
+        writeWithWrongClock(proposalFollows);
+
+        stores.release();
+
+        assertThat(cluster.awaitFailure(report)).isEqualTo(RequestException.Kind.UNCERTAIN);
+        assertThat(cluster.awaitFailure(proposer.setNewer(KEY, eventTimeMillis + 1, "11")))
+                .isEqualTo(RequestException.Kind.ERR);
+    }
+
+    @ParameterizedTest(name = "a proposal follows the SET: {0}")
+    @ValueSource(booleans = {false, true})
+    void aReportThatNoReplicaHasHeldIsRefusedUnderAWrongFloor(boolean proposalFollows) {
+        writeWithWrongClock(proposalFollows);
+
+        var report = proposer.setNewer(KEY, cluster.simulation.getTrueTimeMillis(), "10");
+
+        assertThat(cluster.awaitFailure(report)).isEqualTo(RequestException.Kind.ERR);
+    }
+
+    @Test
+    void aReportUnderAWrongFloorIsUncertainOnceWhileAReplicaIsSilent() {
+        writeWithWrongClock(false);
+        network.partition(List.of(third.host));
+        long eventTimeMillis = cluster.simulation.getTrueTimeMillis();
+
+        var report = proposer.setNewer(KEY, eventTimeMillis, "10");
+
+        assertThat(cluster.awaitCompletion(report)).isLessThan(Duration.ofMillis(500));
+        assertThat(cluster.awaitFailure(report)).isEqualTo(RequestException.Kind.UNCERTAIN);
+        assertThat(cluster.awaitFailure(proposer.setNewer(KEY, eventTimeMillis, "10")))
+                .isEqualTo(RequestException.Kind.ERR);
+    }
+
+    private void writeWithWrongClock(boolean proposalFollows) {
+        rival.host.setClockSkew(Duration.ofMinutes(1));
+        cluster.awaitResult(rival.set(KEY, "20"));
+        if (proposalFollows) {
+            cluster.awaitResult(startIncrement(rival));
+        }
+        runFor(200);
+    }
+
+    /** The rival's report precedes the SET, which keeps its floor. So no order lets the proposer's report apply. */
+    @Test
+    void aReportBehindASetIsUncertainIfABlindWriteHasErasedTheHistory() {
+        long nowMillis = cluster.simulation.getTrueTimeMillis();
+        var _ = proposer.get(KEY);
+        NetworkRule accepts = holdRecords(proposer, first, second, third);
+        var set = proposer.set(KEY, "plain");
+        var restore = startUpdate(proposer, new RestoreReport(new EventTimeWrite(nowMillis + 10_000, toBytes("a"))));
+        runFor(20);
+        cluster.awaitResult(
+                startUpdate(rival, new RestoreReport(new EventTimeWrite(nowMillis + 20_000, toBytes("b")))));
+        cluster.awaitResult(reader.setNewer(KEY, nowMillis + 30_000, "c"));
+
+        accepts.release();
+
+        cluster.awaitResult(set);
+        assertThat(cluster.awaitFailure(restore)).isEqualTo(RequestException.Kind.UNCERTAIN);
     }
 
     @Test

@@ -33,6 +33,14 @@ public record ChangeExpiry(Expiry newExpiry, int conditions, boolean returnsValu
 
     @Override
     public UpdateResult apply(KeyState state, UpdateTime time) {
+        return applyAfterReport(state, time, Long.MAX_VALUE);
+    }
+
+    /**
+     * Applies this update in a block, after a report of {@code eventTimeMillis}. A later expiry is that of the report, so it
+     * is no DEL even if it has passed: a late report would otherwise hide the current ones that follow it.
+     */
+    public UpdateResult applyAfterReport(KeyState state, UpdateTime time, long eventTimeMillis) {
         if (state.isHash() && returnsValue) {
             return UpdateResult.WRONG_TYPE;
         }
@@ -40,9 +48,9 @@ public record ChangeExpiry(Expiry newExpiry, int conditions, boolean returnsValu
         UpdateResult result = UpdateResult.ofNoChange(0);
         if (state.hasValue()
                 && (conditions & ~getSatisfiedConditions(state.getExpiresAtMillis(), expiresAtMillis)) == 0) {
-            boolean expired = Expiry.isExpired(expiresAtMillis, time.now());
+            boolean deletes = Expiry.isExpired(expiresAtMillis, time.now()) && expiresAtMillis <= eventTimeMillis;
             result = UpdateResult.ofChange(
-                    expired ? state.withoutValue(time) : changeExpiry(state, expiresAtMillis, time), 1);
+                    deletes ? state.withoutValue(time) : changeExpiry(state, expiresAtMillis, time), 1);
         }
         return returnsValue ? result.withValue(state.getValue()) : result;
     }

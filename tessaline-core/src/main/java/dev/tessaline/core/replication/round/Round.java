@@ -55,6 +55,7 @@ public abstract class Round {
     private int retryCount;
     private boolean widened;
     private boolean running;
+    private boolean repeatedUnanswered;
 
     protected Round(RoundTable table, ReplicaRequest request) {
         this.table = table;
@@ -126,6 +127,7 @@ public abstract class Round {
         retryCount = 0;
         widened = false;
         running = true;
+        repeatedUnanswered = false;
         firstContact = null;
         replies = table.getReplySets().getEmptySet();
         request.setRoundId(table.addRound(this, deadlineNanos));
@@ -158,6 +160,21 @@ public abstract class Round {
                 }
             }
         }
+    }
+
+    protected final boolean isRunning() {
+        return running;
+    }
+
+    /** Asks every node that a reply names without further delay, and returns whether one that is UP has yet to answer. */
+    protected final boolean askAllNodes() {
+        askMoreNodes(false);
+        return hasContact(contact -> contact.awaitingReply && table.getCluster().isUp(contact.peer.getNode()));
+    }
+
+    /** Returns whether this round has seen the reply to each request that it has sent. */
+    protected final boolean hasAllReplies() {
+        return !repeatedUnanswered && !hasContact(contact -> contact.awaitingReply);
     }
 
     final boolean wasRetried() {
@@ -402,6 +419,7 @@ public abstract class Round {
 
     private void sendRequest(Contact contact, boolean delayed) {
         cancelRequest(contact);
+        repeatedUnanswered |= contact.awaitingReply;
         contact.sentNanos = table.getTimeNanos();
         contact.awaitingReply = true;
         if (request.getKind() != RequestKind.SCAN) {

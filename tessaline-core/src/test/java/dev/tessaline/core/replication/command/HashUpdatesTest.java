@@ -13,6 +13,7 @@ import dev.tessaline.core.replication.UpdateResult;
 import dev.tessaline.core.replication.UpdateTime;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.TimeBounds;
+import dev.tessaline.core.update.Transaction;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -229,6 +230,41 @@ class HashUpdatesTest {
 
         assertThat(reportField(100, "fuel", "ignored").error()).isNull();
         assertThat(applyUpdate(ResetEventTime.INSTANCE).number()).isZero();
+    }
+
+    @Test
+    void lateReportWithItsExpiryDoesNotHideACurrentOne() {
+        nowMillis = 10_000;
+        sendHeartbeat(5000, "late");
+        assertThat(state.hasValue()).isFalse();
+
+        sendHeartbeat(9900, "current");
+
+        assertThat(readFields()).isEqualTo(Map.of("state", "current"));
+        assertThat(state.getExpiresAtMillis()).isEqualTo(11_900);
+    }
+
+    @Test
+    void expiryBeforeTheReportOfItsBlockCountsAsADelete() {
+        applyUpdate(new Transaction(
+                null,
+                List.of(
+                        new ReportFields(50, List.of(createField("a", "v"))),
+                        new ChangeExpiry(Expiry.ofUnixTime(1), 0, false))));
+
+        reportField(99, "a", "late");
+
+        assertThat(state.hasValue()).isFalse();
+    }
+
+    private void sendHeartbeat(long eventTimeMillis, String value) {
+        Expiry expiry = Expiry.ofUnixTime(eventTimeMillis + 2000);
+        applyUpdate(new Transaction(
+                null,
+                List.of(
+                        new ReportFields(eventTimeMillis, List.of(createField("state", value))),
+                        new ChangeExpiry(expiry, ChangeExpiry.IF_NO_EXPIRY, false),
+                        new ChangeExpiry(expiry, ChangeExpiry.IF_LATER, false))));
     }
 
     private UpdateResult setField(String name, String value) {
