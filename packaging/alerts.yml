@@ -1,4 +1,5 @@
 # Example Prometheus alert rules. They expect one scrape job named "tessaline" over the nodes' HTTP ports.
+# Each node also exports the requests of the proxies that follow it, so proxies need no job.
 groups:
   - name: tessaline
     rules:
@@ -9,6 +10,13 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of keys are unavailable. `tessaline status` names the nodes."
 
+      - alert: TessalineClusterSilent
+        expr: absent(tessaline_cluster_unavailable_ratio)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: No node reports the state of the cluster. All nodes are down or blank, or Prometheus reaches none.
+
       - alert: TessalineProblem
         expr: max by (kind, node, severity) (max_over_time(tessaline_problem{severity!="notice"}[1m]))
         for: 5m
@@ -16,7 +24,9 @@ groups:
           summary: "{{ $labels.kind }} {{ $labels.node }}: `tessaline status` gives the cause and what to do."
 
       - alert: TessalineRequestsWithoutMajority
-        expr: sum(rate(tessaline_client_errors_total{code=~"NOQUORUM|UNCERTAIN"}[1m])) > 0
+        expr: >
+          sum(rate(tessaline_client_errors_total{code=~"NOQUORUM|UNCERTAIN"}[1m])) > 0
+          or sum(max_over_time(tessaline_proxied_errors_per_second{cause="quorum"}[1m])) > 0
         for: 2m
         labels: {severity: critical}
         annotations:
@@ -87,6 +97,20 @@ groups:
         annotations:
           summary: "The p99 latency of {{ $labels.command }} is {{ $value | humanizeDuration }}."
 
+      - alert: TessalineLatencyHigh
+        expr: avg(tessaline_proxied_p99_seconds > 0) > 0.025
+        for: 10m
+        labels: {severity: warning, source: proxies}
+        annotations:
+          summary: "The p99 latency at the proxies is {{ $value | humanizeDuration }}. `tessaline status` lists them."
+
+      - alert: TessalineOverloaded
+        expr: sum(avg_over_time(tessaline_proxied_errors_per_second{cause="overload"}[5m])) > 1
+        for: 5m
+        labels: {severity: warning, source: proxies}
+        annotations:
+          summary: Proxies shed load. `tessaline status` lists them.
+
       - alert: TessalineOverloaded
         expr: rate(tessaline_client_errors_total{code="OVERLOADED"}[5m]) > 1
         for: 5m
@@ -142,6 +166,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} reaches no two racks that agree on the time, and refuses the commands that depend on it."
+
+      - alert: TessalineReportsRefused
+        expr: sum(max_over_time(tessaline_proxied_errors_per_second{cause="event_time"}[5m])) > 0
+        for: 15m
+        labels: {severity: warning, source: proxies}
+        annotations:
+          summary: Proxies refuse reports for their event time. A sender has a wrong clock or time unit.
 
       - alert: TessalineReportsRefused
         expr: rate(tessaline_reports_refused_total[5m]) > 0

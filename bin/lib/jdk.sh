@@ -19,6 +19,7 @@ is_usable_java_home() {
 
 # Exports JAVA_HOME, or fails with installation instructions.
 # $1: the program that is needed, java to run or javac to build.
+# $2: optionally, a function that an installation's directory must satisfy too.
 select_java_home() {
   local candidate path_program
   path_program=$(command -v "$1") && path_program=$(readlink -f "$path_program")
@@ -26,7 +27,7 @@ select_java_home() {
     /usr/lib/jvm/* /usr/java/* /opt/java/* /opt/*jdk* \
     ~/.sdkman/candidates/java/* ~/.jdks/* ~/.jdks/*/lib/jvm \
     /Library/Java/JavaVirtualMachines/*/Contents/Home; do
-    if is_usable_java_home "$candidate" "$1"; then
+    if is_usable_java_home "$candidate" "$1" && "${2:-true}" "$candidate"; then
       export JAVA_HOME=$candidate
       return 0
     fi

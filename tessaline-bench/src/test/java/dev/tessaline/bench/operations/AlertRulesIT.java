@@ -35,4 +35,34 @@ class AlertRulesIT {
         assertThat(runProgram("promtool", "test", "rules", testFile).assertSuccess())
                 .contains("SUCCESS");
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            TessalineClusterSilent           | up                                                       | 0   | 1
+            TessalineClusterSilent           | tessaline_cluster_unavailable_ratio                      | 0   | 0
+            TessalineRequestsWithoutMajority | tessaline_proxied_errors_per_second{cause="quorum"}     | 5   | 1
+            TessalineRequestsWithoutMajority | tessaline_proxied_errors_per_second{cause="quorum"}     | 0   | 0
+            TessalineOverloaded              | tessaline_proxied_errors_per_second{cause="overload"}   | 5   | 1
+            TessalineReportsRefused          | tessaline_proxied_errors_per_second{cause="event_time"} | 5   | 1
+            TessalineLatencyHigh             | tessaline_proxied_p99_seconds                            | 0.1 | 1
+            """)
+    void firesForASilentClusterAndForProxiedRequests(
+            String alertName, String series, String value, int expectedCount, @TempDir Path directory)
+            throws Exception {
+        Path testFile = Files.writeString(directory.resolve("test.yml"), """
+                rule_files: ['%s']
+                tests:
+                  - interval: 30s
+                    input_series:
+                      - {series: '%s', values: '%s+0x60'}
+                    promql_expr_test:
+                      - expr: count(ALERTS{alertname="%s", alertstate="firing"}) or vector(0)
+                        eval_time: 20m
+                        exp_samples: [{labels: '{}', value: %d}]
+                """.formatted(
+                        Path.of("../packaging/alerts.yml").toRealPath(), series, value, alertName, expectedCount));
+
+        assertThat(runProgram("promtool", "test", "rules", testFile).assertSuccess())
+                .contains("SUCCESS");
+    }
 }

@@ -27,6 +27,8 @@ public enum Measure {
     OVERLOAD_REFUSAL_COUNT(14),
     /** The proxies that follow the node's view. */
     PROXY_COUNT(30),
+    /** The reports that a proxy has refused for their event times. */
+    REPORT_REFUSAL_COUNT(31),
 
     /** The share of the ring that {@link #KEY_COUNT} covers. */
     COUNTED_RING_BILLIONTHS(15),

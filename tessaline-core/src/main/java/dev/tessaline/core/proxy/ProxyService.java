@@ -1,6 +1,9 @@
 package dev.tessaline.core.proxy;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.tessaline.core.health.HealthReport;
+import dev.tessaline.core.health.LatencyHistogram;
+import dev.tessaline.core.health.Measure;
 import dev.tessaline.core.liveness.MembershipService;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.ProcessStamp;
@@ -15,6 +18,7 @@ import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.SlotReport;
 import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireReader;
 import java.time.Duration;
@@ -31,6 +35,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,11 +101,55 @@ public final class ProxyService {
         rpc.register(ProxyMessages.GET_VIEW, this::servePoll);
         rpc.register(ProxyMessages.REPORT_KEY_RATES, (sender, report, _) -> handleKeyRates(sender, report));
         rpc.register(ProxyMessages.LIST_PROXIES, (_, _, reply) -> reply.accept(listProxies()));
+        registerGauges(environment.metrics());
         membership.addListener(() -> {
             if (ticking) {
                 answerDuePolls();
             }
         });
+    }
+
+    /** Proxies listen on loopback, so only the nodes can show their requests to Prometheus. */
+    private void registerGauges(Metrics metrics) {
+        Map.of("read", Measure.READ_COUNT, "write", Measure.WRITE_COUNT)
+                .forEach((kind, count) -> metrics.registerGauge(
+                        "proxied_requests_per_second",
+                        "Requests of the last 10 s at the proxies that follow this node.",
+                        () -> sumRates(count),
+                        "kind",
+                        kind));
+        Map.of(
+                        "quorum",
+                        Measure.QUORUM_FAILURE_COUNT,
+                        "overload",
+                        Measure.OVERLOAD_REFUSAL_COUNT,
+                        "event_time",
+                        Measure.REPORT_REFUSAL_COUNT)
+                .forEach((cause, count) -> metrics.registerGauge(
+                        "proxied_errors_per_second",
+                        "Failed requests of the last 10 s at the proxies that follow this node.",
+                        () -> sumRates(count),
+                        "cause",
+                        cause));
+        metrics.registerGauge(
+                "proxied_p99_seconds",
+                "The p99 latency of the last 10 s at the proxies that follow this node, or 0 without requests.",
+                () -> streamHealthReports()
+                        .map(HealthReport::requestLatencies)
+                        .reduce(LatencyHistogram.EMPTY, LatencyHistogram::add)
+                        .estimateQuantileSeconds(0.99)
+                        .orElse(0));
+    }
+
+    private double sumRates(Measure count) {
+        return streamHealthReports()
+                .mapToDouble(report -> report.getRatePerSecond(count))
+                .sum();
+    }
+
+    private Stream<HealthReport> streamHealthReports() {
+        return followers.values().stream()
+                .map(follower -> follower.request.report().health());
     }
 
     public void setSource(Source newSource) {

@@ -107,6 +107,11 @@ public final class PrometheusMetrics implements Metrics {
                 .getAsDouble();
     }
 
+    /** A proxy registers the counters of its coordinators only once it serves. */
+    boolean hasCounter(String name) {
+        return counters.containsKey(name);
+    }
+
     /** Sums the series of a histogram that have {@code labels}. */
     LatencyHistogram readHistogram(String name, String... labels) {
         Labels requiredLabels = Labels.of(labels);

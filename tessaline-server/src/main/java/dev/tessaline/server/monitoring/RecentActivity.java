@@ -46,6 +46,7 @@ public final class RecentActivity {
             LatencyHistogram writes,
             long quorumFailureCount,
             long overloadRefusalCount,
+            long reportRefusalCount,
             LatencyHistogram syncs,
             boolean writesQueued) {}
 
@@ -86,6 +87,9 @@ public final class RecentActivity {
                 Measure.WRITE_COUNT, () -> computeHistogram(Sample::writes).getTotalCount());
         health.addMeasure(Measure.QUORUM_FAILURE_COUNT, () -> computeIncrease(Sample::quorumFailureCount));
         health.addMeasure(Measure.OVERLOAD_REFUSAL_COUNT, () -> computeIncrease(Sample::overloadRefusalCount));
+        if (!hasStorage) {
+            health.addMeasure(Measure.REPORT_REFUSAL_COUNT, () -> computeIncrease(Sample::reportRefusalCount));
+        }
         health.setRequestLatencies(() -> computeHistogram(sample -> sample.reads.add(sample.writes)));
 
         health.addMeasure(Measure.PAUSED_PERMILLE, this::computePausedPermille);
@@ -107,6 +111,7 @@ public final class RecentActivity {
                 metrics.readHistogram("client_request_seconds", "kind", "write"),
                 countErrors("NOQUORUM") + countErrors("UNCERTAIN"),
                 countErrors("OVERLOADED"),
+                metrics.hasCounter("reports_refused") ? (long) metrics.readValue("reports_refused") : 0,
                 hasStorage ? metrics.readHistogram("storage_sync_seconds") : LatencyHistogram.EMPTY,
                 hasStorage && metrics.readValue("storage_queued_bytes") > 0);
     }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param halfClosed whether a FIN has arrived, but no reset
  * @param retransmitting whether the acknowledgement of some output is overdue
  * @param retransmissionCount all retransmitted segments, including those of the handshake
+ * @param roundTripMeasured if false, {@code minRoundTripTime} is zero
  * @param outputIdleTime the time since the last output, or without any, since the connection was established
  */
 public record TcpInfo(
@@ -23,6 +24,7 @@ public record TcpInfo(
         boolean halfClosed,
         boolean retransmitting,
         int retransmissionCount,
+        boolean roundTripMeasured,
         Duration minRoundTripTime,
         Duration outputIdleTime) {
     private static final int TCP_INFO = 11;
@@ -49,13 +51,14 @@ public record TcpInfo(
             }
             int state = info.get(JAVA_BYTE, STATE_OFFSET);
             // The minimum is -1 until a round trip has been measured.
-            long roundTripMicros = Math.max(0, info.get(JAVA_INT, MIN_RTT_MICROS_OFFSET));
+            long roundTripMicros = info.get(JAVA_INT, MIN_RTT_MICROS_OFFSET);
             return new TcpInfo(
                     state == STATE_ESTABLISHED,
                     state == STATE_CLOSE_WAIT,
                     info.get(JAVA_BYTE, RETRANSMIT_COUNT_OFFSET) != 0,
                     info.get(JAVA_INT, TOTAL_RETRANSMISSIONS_OFFSET),
-                    Duration.ofNanos(roundTripMicros * 1000),
+                    roundTripMicros >= 0,
+                    Duration.ofNanos(Math.max(0, roundTripMicros) * 1000),
                     Duration.ofMillis(Math.max(0, info.get(JAVA_INT, LAST_DATA_SENT_MILLIS_OFFSET))));
         }
     }

@@ -383,6 +383,40 @@ class LateCommandTest {
         }
     }
 
+    @Test
+    void readIsServedBehindAWriteThatTimesOutWhileOnlyStoresFail() throws Exception {
+        server.stopClock();
+        server.service.loseQuorum(server);
+        server.service.failsOnlyStores = true;
+        server.service.backlogged = true;
+        client.send("SET written value\r\nGET key\r\n");
+        waitForDataLoop();
+
+        advanceClockWithoutPause(TIMEOUT);
+
+        assertThat(client.readReply()).startsWith("-NOQUORUM ");
+        assertThat(client.readReply()).isEqualTo("new");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the node reads at most 1 MiB ahead, and so misses a close behind more input",
+            withExceptions = AssertionError.class)
+    void runsNoAbandonedWriteAtTheStartOfALargePipeline() throws Exception {
+        CompletableFuture<Void> pause = server.pauseDataLoop();
+        client.send("SET key old\r\n");
+        Thread.ofVirtual().start(new FutureTask<>(() -> {
+            client.send("PING\r\n".repeat(4 << 20));
+            client.socket.shutdownOutput();
+            return null;
+        }));
+
+        server.advanceClock(TIMEOUT.multipliedBy(2));
+        pause.complete(null);
+
+        assertThat(client.readReply()).startsWith("-OVERLOADED ");
+    }
+
     /** Acts as a client with a timeout per command, which has given up on the later ones. The node cannot tell it from a bulk load. */
     @Test
     @ExpectedToFail(

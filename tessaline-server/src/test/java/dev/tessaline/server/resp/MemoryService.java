@@ -59,6 +59,9 @@ final class MemoryService implements KeyValueService {
     /** If set, no replica has formed a quorum since this time. */
     volatile Long outageStartNanos;
 
+    /** If set, an outage fails only the requests of keys that start with {@code written}, as if only stores failed. */
+    volatile boolean failsOnlyStores;
+
     /** If set, every key has a backlog. */
     volatile boolean backlogged;
 
@@ -151,7 +154,11 @@ final class MemoryService implements KeyValueService {
     @Override
     public long getCountedWaitNanos(
             long token, boolean write, long sinceNanos, long readNanos, long nowNanos, long pipelineWaitNanos) {
-        return outageStartNanos == null ? pipelineWaitNanos : getCountedWaitNanos(sinceNanos, nowNanos);
+        if (outageStartNanos == null) {
+            return pipelineWaitNanos;
+        }
+        long outageNanos = getCountedWaitNanos(sinceNanos, nowNanos);
+        return failsOnlyStores && !write ? Math.min(outageNanos, pipelineWaitNanos) : outageNanos;
     }
 
     @Override
@@ -312,7 +319,10 @@ final class MemoryService implements KeyValueService {
     private <T> void runRequest(Key key, long deadlineNanos, Callback<T> call, Supplier<T> operation) {
         requestCount.incrementAndGet();
         deadlinesByKey.put(key.toString(), deadlineNanos);
-        if (outageClock != null) {
+        if (outageClock != null
+                && (!failsOnlyStores
+                        || key.toString().startsWith("written")
+                        || outageClock.getTimeNanos() - deadlineNanos >= 0)) {
             failAtDeadline(deadlineNanos, call);
             return;
         }

@@ -32,6 +32,9 @@ final class ClientProbe {
 
     private static final int MAX_SYN_ACK_RETRANSMISSIONS = 10;
 
+    /** Linux accepts a SYN cookie for this long. */
+    private static final long MAX_SYN_COOKIE_AGE_NANOS = Duration.ofMinutes(2).toNanos();
+
     private final ClientConnection connection;
     private final Channel channel;
     private final Clock clock;
@@ -85,14 +88,17 @@ final class ClientProbe {
      */
     long measureAcceptDelayNanos() {
         TcpInfo state = readInfo();
-        if (state == null) {
-            return 0;
+        return state == null
+                ? 0
+                : estimateHandshakeNanos(state) + state.outputIdleTime().toNanos();
+    }
+
+    /** After a SYN cookie without TCP timestamps, the kernel has neither a duration nor a retransmission. */
+    static long estimateHandshakeNanos(TcpInfo state) {
+        if (state.retransmissionCount() > 0) {
+            return SYN_ACK_TIMEOUT_NANOS << (Math.min(state.retransmissionCount(), MAX_SYN_ACK_RETRANSMISSIONS) + 1);
         }
-        int retransmissionCount = Math.clamp(state.retransmissionCount(), 0, MAX_SYN_ACK_RETRANSMISSIONS);
-        long handshakeNanos = retransmissionCount == 0
-                ? state.minRoundTripTime().toNanos()
-                : SYN_ACK_TIMEOUT_NANOS << (retransmissionCount + 1);
-        return handshakeNanos + state.outputIdleTime().toNanos();
+        return state.roundTripMeasured() ? state.minRoundTripTime().toNanos() : MAX_SYN_COOKIE_AGE_NANOS;
     }
 
     void recordInput() {

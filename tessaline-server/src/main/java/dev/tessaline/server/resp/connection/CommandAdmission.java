@@ -59,6 +59,7 @@ public final class CommandAdmission {
     private long waitStartNanos;
     private long observedAdvanceCount;
     private long lastTimeoutNanos;
+    private long lastReadTimeoutNanos;
     private long lastRefusalNanos;
     private long delayEndNanos;
 
@@ -74,6 +75,7 @@ public final class CommandAdmission {
         this.onProgress = onProgress;
         this.timeoutNanos = server.getRequestTimeout().toNanos();
         this.lastTimeoutNanos = server.getClock().getTimeNanos();
+        this.lastReadTimeoutNanos = lastTimeoutNanos;
         this.lastRefusalNanos = lastTimeoutNanos;
         this.delayEndNanos = lastTimeoutNanos;
     }
@@ -268,8 +270,16 @@ public final class CommandAdmission {
     /** Implements {@link PendingCommand#getCountedWaitNanos} for a command whose next operation is on {@code token}. */
     long getCountedWaitNanos(KeyValueService service, long token, boolean write, long arrivalNanos, long nowNanos) {
         long sinceNanos = socket.getEarliestArrivalNanos(arrivalNanos);
-        return service.getCountedWaitNanos(
-                token, write, sinceNanos, arrivalNanos, nowNanos, Math.max(0, lastTimeoutNanos - arrivalNanos));
+        long pipelineWaitNanos = Math.max(0, lastTimeoutNanos - arrivalNanos);
+        // While only stores fail, a read is served unless it has to write back, which only an earlier read can show.
+        if (!write
+                && pipelineWaitNanos > 0
+                && lastReadTimeoutNanos - arrivalNanos <= 0
+                && service.getCountedWaitNanos(token, false, sinceNanos, arrivalNanos, nowNanos, 0) == 0
+                && service.getCountedWaitNanos(token, true, sinceNanos, arrivalNanos, nowNanos, 0) > 0) {
+            return 0;
+        }
+        return service.getCountedWaitNanos(token, write, sinceNanos, arrivalNanos, nowNanos, pipelineWaitNanos);
     }
 
     /** {@code startNanos} follows the wait for the key, which says nothing about the capacity of the replicas. */
@@ -284,6 +294,7 @@ public final class CommandAdmission {
             lastFailureNanos = loop.scheduler().getRecentNanos();
             if (failure.getKind().isTimeout()) {
                 lastTimeoutNanos = lastFailureNanos;
+                lastReadTimeoutNanos = write ? lastReadTimeoutNanos : lastFailureNanos;
             }
         }
         runningCount--;
