@@ -19,6 +19,6 @@ A clone takes the id of the tables that it replaces, so the id never changes whi
 
 **Cost.** One line in `EPOCHS` and 8 bytes in the checkpoint row, in data format 7. Until the level rises, and for tables that were last written before it, nothing is compared.
 
-**What remains** (read, not run). A snapshot of a whole directory shares both ids with its original. If it is restored, and later only the log of the abandoned original is copied into it, the positions alone must tell.
+**What remains.** A snapshot of a whole directory shares both ids with its original. If it is restored, and later only the log of the abandoned original is copied into it, the node votes as intact if that log is long enough. `distrustsALogThatHasDivergedFromACommonSnapshot` is expected to fail. An entry in the log that names each epoch, and moves to the checkpoint row, would close this.
 
 **Tests.** In `ForeignRecordsTest`: `distrustsButKeepsALogOfAnotherHistory`, `distrustsTablesOfAnotherHistory` and `bindsTheRecordsWithoutARestartOnceTheLevelAllowsIt`.

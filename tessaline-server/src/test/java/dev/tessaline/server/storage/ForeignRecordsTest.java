@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Opens metadata beside records that it does not describe, whose log is long enough to pass the check of positions. */
 class ForeignRecordsTest {
@@ -85,6 +86,21 @@ class ForeignRecordsTest {
     void distrustsButKeepsALogOfAnotherHistory() throws IOException {
         writeBoundRecords(data, FEW_RECORDS);
         writeBoundRecords(other, MANY_RECORDS);
+
+        swapPart("records/ring.log");
+
+        assertRecordsAreSalvaged();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a copy of the whole directory keeps the salt, and no frame names its epoch",
+            withExceptions = AssertionError.class)
+    void distrustsALogThatHasDivergedFromACommonSnapshot() throws IOException {
+        writeBoundRecords(data, FEW_RECORDS);
+        TestFiles.copyDirectory(data, other);
+        writeRecords(data, TestStore.createRecords(50, 2, 100));
+        writeRecords(other, MANY_RECORDS);
 
         swapPart("records/ring.log");
 
