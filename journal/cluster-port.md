@@ -79,7 +79,7 @@ Of 18 edits that each broke one rule in `resp.slots`, `RedirectorTest` caught 8.
 - A client without a periodic reload or a subscription uses a new node after 10 s instead of 1.5 s. One that misroutes less than a command per 3 s and connection never does, until a node stops.
 - Such a client that was connected during the upgrade stays on the client ports until it reloads.
 - Two nodes that both shed load or stop, and have not heard so from each other within 0.5 s, can still pass a command back and forth.
-- A waiting command holds up its connection for up to 1 s. If the target has died and the library resends the earlier command to this node, that one runs second.
+- A waiting command holds up its connection for up to 1 s. If the target dies during that wait and the library resends the earlier command to this node, that one runs second.
 - [Libraries still reorder writes](bugs/bug-K2-K3-K10-client-reordering.md) when they switch nodes. In 40 changes of the mock's map with about 28,000 keys, and without the exemption for ordered pipelines,
   ioredis left 100-133 stale keys under Redis's rule and 72-96 under limited redirects. node-redis left 9-16 with push messages alone, so those honor the exemption too.
 
@@ -125,12 +125,15 @@ These connections are served instead, because a redirect could fail or reorder t
 |---|---|
 | Pipelines dependent commands, such as a `SET` and a `GET` of one key | By a node without slots, or if the client is choosing nodes at random. It gets push messages only from a node without slots. |
 | Has sent a command on several slots in the last 10 s | By a stopping node, after 5 s if it pipelines, or by a node that has given up its share and has failed a command of the connection since |
+| Has a watch | Never, and it gets no push message. [Its `WATCH` is](bugs/bug-redirect-drops-a-watch.md). |
+| Awaits each command of a `MULTI` block | Outside the block |
+| Names no known library, and has sent a block or a command of the same slot in the same input | [In its next input](bugs/bug-redirect-splits-a-pipeline.md) |
 | Jedis, whose pipelines throw on `MOVED` | Outside a pipeline, and after the 10 s unless the node has given up its share. A pipeline with one command for the node looks like a plain call. |
 | node-redis, whose `execAsPipeline` throws on `MOVED` | Outside such a pipeline, unless the node has given up its share. One whose first command has 16 KiB or more looks like a plain call. |
 
 Later commands of a redirected slot follow it to the same node. A library may still send a new command there before it has read those redirects, as ioredis does.
-A command cannot follow if the slot has moved again, if its target may have failed, or if the command has several slots. It then waits until a second has passed since the redirect, in which the client repeats the earlier one.
-It gets `NOTREADY` instead if it was sent before the redirect, or in a pipeline of Jedis, redis-py or go-redis, which would await its reply first.
+A command cannot follow if the slot has moved again, if its target may have failed, or if the command has several slots. It then waits until a second has passed since the client's first command after the redirect, in which the client repeats the earlier one.
+It gets `NOTREADY` instead if the target has left the map within a second, if it was sent before the redirect, or in a pipeline of Jedis, redis-py or go-redis, which would await its reply first.
 
 **A command on several slots** is never redirected. Redis Cluster refuses all such commands; a library that allows them, such as ioredis, sends them to the node of their first key.
 In cluster mode it therefore has no order with other unanswered commands on its keys, which can go to other nodes.

@@ -54,7 +54,7 @@ but that is a guess at the client's delay, and would stall every cluster client 
 In (b) the later write must not run, and in (a) it must run at some time, or the slot is refused for good. Closing the connection does not retract the `MOVED` in the client's buffer,
 and turns the case into K10. The rule takes (b) for (a) after 1 s.
 That limit is a choice, since a command that comes back also ends the redirects. Without it, the first command of every slot that a connection was ever redirected for would go to the former target after the slot's return, and fail or time out there if that node has died.
-Not counting the time in which the client is silent would cover a paused client. It was not built: a node that regains its slots would then redirect them to their former target once more, and each such change of the map risks K2, which is likelier.
+Since [a later fix](bug-write-overtakes-an-unread-redirect.md), the time in which the client is silent does not count, which covers a paused client.
 
 ## K10: a resent write
 
@@ -68,4 +68,4 @@ received exactly the bytes of a client with a longer timeout, whose write it has
 
 ## Tests
 
-Each is expected to fail: `RedirectTest.newWriteFollowsTheRedirectedOnes`, `laterWriteFollowsARedirectThatStaysUnread`, `LateCommandTest.resentWriteTakesEffectOnce`. They imitate the library's steps.
+Each is expected to fail: `RedirectTest.newWriteFollowsTheRedirectedOnes`, `LateCommandTest.resentWriteTakesEffectOnce`. They imitate the library's steps.

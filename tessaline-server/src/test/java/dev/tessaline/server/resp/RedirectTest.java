@@ -419,6 +419,32 @@ class RedirectTest {
         assertThat(client.readReply()).startsWith(">[SMIGRATED, ");
     }
 
+    /** Spring routes by a fresh map, but takes its connections from the pools of Jedis, which follow an older one. */
+    @Test
+    @ExpectedToFail("a Jedis client that misroutes less than a command per 3 s never reloads its map")
+    void redirectsALightlyLoadedJedisClientAfterAJoin() throws IOException {
+        client.runInline("CLIENT SETINFO LIB-NAME jedis");
+        node.runOnControlLoop(() -> cluster.addMember(NodeState.NORMAL));
+        List<String> keptKeys = findLocalKeys(node);
+        String key = keys.stream()
+                .filter(candidate -> !keptKeys.contains(candidate))
+                .findFirst()
+                .orElseThrow();
+        for (int count = 0; count < 15; count++) {
+            client.runInline("GET " + key);
+            node.advanceClock(Duration.ofSeconds(4));
+        }
+
+        assertThat(client.runInline("GET " + key)).startsWith("-MOVED ");
+    }
+
+    /** The test's service fails this key for lack of a quorum. */
+    @Test
+    @ExpectedToFail("phpredis returns false for this code of Redis Sentinel, as for an absent key")
+    void failsAReadWithACodeForWhichPhpredisThrows() throws IOException {
+        assertThat(node.connect().runInline("GET NOQUORUM")).startsWith("-").doesNotStartWith("-NOQUORUM");
+    }
+
     /** Acts as ioredis does after a periodic reload. A second connection stands for the new node of the slot. */
     @Test
     @ExpectedToFail("a library that reloads its map between WATCH and EXEC runs the block without the watch")
