@@ -147,6 +147,13 @@ class S3FaultsIT {
     }
 
     @Test
+    void aCommandFailsIfTheServiceNeverAnswers() throws Exception {
+        server.interceptor = _ -> true;
+
+        runBackup(List.of(), "list", "--from", LOCATION).assertFailure(1, "cannot list");
+    }
+
+    @Test
     void everyTransferIsRepeatedAfterItBreaksMidway() throws Exception {
         Set<String> brokenRequests = ConcurrentHashMap.newKeySet();
         server.interceptor = exchange -> {

@@ -19,6 +19,9 @@ final class NodeWorker {
     private static final int MAX_CONSECUTIVE_FAILURE_COUNT = 3;
     private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(100);
 
+    /** A failure after this time ends the slot's round if no task has finished in it either, as with a frozen store. */
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(20);
+
     private final BackupCluster cluster;
     private final MemberList.Row member;
     private final Phase phase;
@@ -66,10 +69,16 @@ final class NodeWorker {
                     continue;
                 }
                 TokenRange doneRange = null;
+                long startNanos = System.nanoTime();
                 try {
                     doneRange = runTask(client, range);
                 } finally {
                     finishRange(assignment, range, doneRange);
+                }
+                if (doneRange == null
+                        && System.nanoTime() - startNanos > STALL_TIMEOUT.toNanos()
+                        && progress.getIdleDuration().compareTo(STALL_TIMEOUT) > 0) {
+                    return;
                 }
                 failureCount = doneRange == null ? failureCount + 1 : 0;
             }

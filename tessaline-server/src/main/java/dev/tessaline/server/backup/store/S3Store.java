@@ -51,6 +51,11 @@ final class S3Store implements ObjectStore {
     /** A socket has no write timeout, so an upload is repeated if it is slower than this. */
     private static final int MIN_UPLOAD_BYTES_PER_SECOND = 500_000;
 
+    /** These bound all attempts of a request together, which at a frozen server would take over five minutes. */
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(35);
+
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(60);
+
     private final String bucket;
     private final String prefix;
     private final S3Client client;
@@ -68,6 +73,7 @@ final class S3Store implements ObjectStore {
                 .defaultsMode(DefaultsMode.STANDARD)
                 .overrideConfiguration(settings -> settings.defaultProfileFile(
                                 ProfileFile.aggregator().build())
+                        .apiCallTimeout(REQUEST_TIMEOUT)
                         .retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
                                 .maxAttempts(MAX_ATTEMPT_COUNT)
                                 .backoffStrategy(BACKOFF)
@@ -170,8 +176,12 @@ final class S3Store implements ObjectStore {
 
     private Optional<byte[]> readRange(String key, String range) {
         try {
-            return Optional.of(
-                    client.getObject(request -> request.bucket(bucket).key(key).range(range), S3Store::readBody));
+            return Optional.of(client.getObject(
+                    request -> request.bucket(bucket)
+                            .key(key)
+                            .range(range)
+                            .overrideConfiguration(settings -> settings.apiCallTimeout(READ_TIMEOUT)),
+                    S3Store::readBody));
         } catch (NoSuchKeyException _) {
             return Optional.empty();
         } catch (S3Exception failure) {
