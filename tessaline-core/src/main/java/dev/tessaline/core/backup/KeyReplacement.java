@@ -101,7 +101,13 @@ public final class KeyReplacement extends JobUpdate {
                 && !(value != null && record.isHash() && record.version().hasReportHistory())) {
             // A late report from after --changed-before must still apply.
             long writtenMicros = Math.clamp(selection.maxTimestampMicros(), 0, time.getMicros());
-            floor = Version.createFloor(Math.max(floor.timestampMicros(), writtenMicros));
+            long floorMicros = Math.max(floor.timestampMicros(), writtenMicros);
+            // The reports between a string and that floor can still be replayed.
+            WriteInfo backupInfo = record.getWriteInfo();
+            floor = value == null || record.isHash()
+                    ? Version.createFloor(floorMicros)
+                    : WriteInfo.createRestoredFloor(
+                            floorMicros, backupInfo.getRestoredValueTimeMillis().orElse(backupInfo.getFloorMillis()));
         }
         KeyState newState = replaceValue(state, value, floor, time)
                 .withWriteInfo(new WriteInfo(

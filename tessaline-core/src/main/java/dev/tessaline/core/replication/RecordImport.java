@@ -129,7 +129,7 @@ public final class RecordImport extends JobUpdate {
                     Objects.requireNonNull(record.value()), record.expiresAtMillis(), getFloorTime(time));
         } else if (holdsRecord(state)) {
             return UpdateResult.ofChange(state, STORED_REPLY);
-        } else if (state.hasValue() && isLater(state.getWriteInfo(), eventTimeMillis.getAsLong())) {
+        } else if (state.hasValue() && isLater(state, eventTimeMillis.getAsLong())) {
             return ResetEventTime.refuseBelowWrongFloor(state, time, UpdateResult.ofNoChange(SKIPPED_REPLY));
         } else {
             newState = state.withReport(record);
@@ -139,9 +139,7 @@ public final class RecordImport extends JobUpdate {
 
     /** A hash without reports replaces the key. One with reports is merged into it, since its senders may be running. */
     private UpdateResult planHashWrite(KeyState state, UpdateTime time) {
-        if (eventTimeMillis.isPresent()
-                && state.isString()
-                && isLater(state.getWriteInfo(), eventTimeMillis.getAsLong())) {
+        if (eventTimeMillis.isPresent() && state.isString() && isLater(state, eventTimeMillis.getAsLong())) {
             return ResetEventTime.refuseBelowWrongFloor(state, time, UpdateResult.ofNoChange(SKIPPED_REPLY));
         }
         HashFields hash = (eventTimeMillis.isPresent() ? state : state.withoutValue(getFloorTime(time))).readHash();
@@ -211,9 +209,13 @@ public final class RecordImport extends JobUpdate {
      * The import wins a tie with a report. It also wins one with the value of a job, the only write that has a
      * replaced write time: in a repeated import, an earlier line of the key keeps the floor of a future report.
      */
-    private static boolean isLater(WriteInfo found, long eventTimeMillis) {
+    private static boolean isLater(KeyState state, long eventTimeMillis) {
+        WriteInfo found = state.getWriteInfo();
         if (found.eventTimeMillis().isPresent()) {
             return found.eventTimeMillis().getAsLong() > eventTimeMillis;
+        }
+        if (state.isString() && found.getRestoredValueTimeMillis().orElse(Long.MAX_VALUE) < eventTimeMillis) {
+            return false;
         }
         return found.replacedWriteTimeMicros().isPresent()
                 ? found.getFloorMillis() > eventTimeMillis

@@ -37,6 +37,8 @@ public record RestoreReport(EventTimeWrite report) implements KeyUpdate, Encodab
                     || (order == 0
                             && valueOrder > 0
                             && info.floor().timestampMicros() > record.version().timestampMicros());
+        } else if (!later && state.isString()) {
+            later = report.eventTimeMillis() > info.getRestoredValueTimeMillis().orElse(Long.MAX_VALUE);
         }
         return later
                 ? UpdateResult.ofChange(state.withReport(record), 1)

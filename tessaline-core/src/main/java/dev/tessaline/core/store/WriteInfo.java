@@ -29,6 +29,7 @@ public record WriteInfo(
     private static final int SET_BY_REPORT_FLAG = 1;
     private static final int EVENT_TIME_FLAG = 2;
     private static final int REPLACED_TIME_FLAG = 4;
+    private static final long VALUE_TIME_MASK = (1L << Version.EVENT_TIME_BITS) - 1;
 
     /** Returns what {@code version} implies for a record that states no write info. */
     public static WriteInfo ofBlindWrite(Version version) {
@@ -67,6 +68,22 @@ public record WriteInfo(
     public WriteInfo withTimesOf(WriteInfo other) {
         return new WriteInfo(
                 floor, floorSetByReport, other.eventTimeMillis, other.writeTimeMicros, other.replacedWriteTimeMicros);
+    }
+
+    /**
+     * Returns the floor at {@code floorMicros} of a restored string without an event time, which was written at {@code
+     * valueTimeMillis}. The write id has that time, and a kind that no other floor has. It orders reports as any floor does.
+     */
+    public static Version createRestoredFloor(long floorMicros, long valueTimeMillis) {
+        long timeMillis = Math.clamp(Math.min(valueTimeMillis, floorMicros / 1000), 0, VALUE_TIME_MASK);
+        return new Version(floorMicros, WriteKind.MERGED_WITH_REPORT.createWriteId(timeMillis << 1));
+    }
+
+    /** Returns the time of a {@linkplain #createRestoredFloor restored} string. It means nothing for a hash or a report. */
+    public OptionalLong getRestoredValueTimeMillis() {
+        return floor.getKind() == WriteKind.MERGED_WITH_REPORT
+                ? OptionalLong.of((floor.writeId() >> 1) & VALUE_TIME_MASK)
+                : OptionalLong.empty();
     }
 
     public long getFloorMillis() {

@@ -14,6 +14,7 @@ import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.simulator.client.SimulatedJob;
 import dev.tessaline.simulator.client.SimulatedJob.Kind;
@@ -375,7 +376,10 @@ class ConcurrentJobTest extends JobFixture {
             if (scenario.equals("deleted")) {
                 this.<WriteResult>runRequest((service, call) -> service.delete(key, call));
             }
-            VersionedValue later = scenario.equals("value") ? createValue("later") : createReport(3000, "later");
+            VersionedValue later = scenario.equals("value")
+                    ? new VersionedValue(
+                            Version.createFloor(3_000_500), "later".getBytes(UTF_8), VersionedValue.NO_EXPIRY)
+                    : createReport(3000, "later");
             // Some permits are so late that a purge has followed the read.
             int maxDelayMicros = index % 10 == 9 ? 100_000_000 : 20_000;
             List<SimulatedJob> jobs = Stream.of(later, createReport(2000, "earlier"))

@@ -12,10 +12,12 @@ import dev.tessaline.core.replication.command.ChangeExpiry;
 import dev.tessaline.core.replication.command.DeleteFields;
 import dev.tessaline.core.replication.command.FieldValue;
 import dev.tessaline.core.replication.command.ReportFields;
+import dev.tessaline.core.replication.command.SetFields;
 import dev.tessaline.core.store.HashFields;
 import dev.tessaline.core.store.ValueType;
 import dev.tessaline.core.store.VersionedValue;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
@@ -95,6 +97,52 @@ class WriteTimeTest extends JobFixture {
         replaceKey(backup, KeyReplacer.Selection.ALL);
 
         importFields(-2000, VersionedValue.NO_EXPIRY, "a");
+
+        assertThat(readField("a")).isEqualTo("file");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRestoredStringYieldsOnlyToAReplayedReportFromAfterItsSet(boolean imported) {
+        setValue("backed up");
+        VersionedValue backup = readRecord();
+        cluster.runFor(Duration.ofSeconds(30));
+        sendReport(startMillis + 20_000, "bad");
+        replaceKey(backup, KeyReplacer.Selection.ALL);
+        setExpiry(startMillis + 3_600_000);
+        sendReport(startMillis + 20_000, "bad");
+        List<String> values = new ArrayList<>();
+
+        for (long offsetMillis : List.of(-5000L, 10_000L, 5000L)) {
+            if (imported) {
+                ImportedRecord.Outcome outcome = new ImportedRecord.Unconfirmed(new byte[0]);
+                while (outcome instanceof ImportedRecord.Unconfirmed(byte[] ticket)) {
+                    var record = new ImportedRecord(
+                            Long.toString(offsetMillis).getBytes(UTF_8),
+                            VersionedValue.NO_EXPIRY,
+                            OptionalLong.of(startMillis + offsetMillis),
+                            ticket);
+                    outcome = runRequest((service, call) -> service.importRecord(KEY, record, call));
+                }
+            } else {
+                restoreReport(startMillis + offsetMillis, Long.toString(offsetMillis));
+            }
+            values.add(decodeValue(readRecord()));
+        }
+
+        assertThat(values).containsExactly("backed up", "10000", "10000");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a restored field keeps no time of its HSET", withExceptions = AssertionError.class)
+    void aRestoredFieldYieldsToAnImportedReportFromAfterItsHset() {
+        runUpdate(new SetFields(List.of(new FieldValue("a".getBytes(UTF_8), "backed up".getBytes(UTF_8))), false));
+        VersionedValue backup = readRecord();
+        cluster.runFor(Duration.ofSeconds(30));
+        reportField(20_000, "a", "bad");
+        replaceKey(backup, KeyReplacer.Selection.ALL);
+
+        importFields(10_000, VersionedValue.NO_EXPIRY, "a");
 
         assertThat(readField("a")).isEqualTo("file");
     }
