@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.replication.EventTimeWrite;
+import dev.tessaline.core.replication.ImportedRecord;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.WriteResult;
@@ -22,6 +23,7 @@ import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -155,7 +157,13 @@ class FutureTimestampJobTest extends JobFixture {
     void anImportedReportReplacesNoValueWithAFutureFloor() {
         writeWhileClocksAreAhead(YEAR, true);
 
-        assertThat(importReport(getTimeMillis(), "undecided")).isEqualTo("ahead");
+        var record = new ImportedRecord(
+                new byte[1], VersionedValue.NO_EXPIRY, OptionalLong.of(getTimeMillis()), new byte[0]);
+
+        assertThat(this.<ImportedRecord.Outcome>awaitFailure(
+                        (service, call) -> service.importRecord(KEY, record, call)))
+                .hasMessageContaining("RESETEVENTTIME");
+        assertThat(readAfterDelayedStores()).isEqualTo("ahead");
     }
 
     @ParameterizedTest
