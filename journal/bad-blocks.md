@@ -22,7 +22,7 @@ The hard part is RocksDB. A range tombstone hides a bad block, but the next comp
 | Skip the block in a compaction filter | The binding has no filters in Java. |
 | **Copy the merged rows of the file's interval, erase the interval, delete the file, ingest the copy** | Chosen |
 
-The copy finds the far side of a bad block by seeks at doubling distances, so it needs no knowledge of the table format, and loses at most twice the block.
+The copy finds the far side of a bad block by seeks at doubling distances and then by bisection, so it needs no knowledge of the table format.
 Blob files have no call for verification, so `BlobFile` parses them. It overwrites the damaged records with a valid filler, or a later search and every clone
 would meet the same damage again.
 
@@ -80,7 +80,7 @@ rebuilds them by takeover. So beside a dead replica, only their keys are refused
 
 | Tables | The node | Lost |
 |---|---|---|
-| Up to 4 GiB, with twice that free | Copies all rows to new tables, which also finds every other bad block | At most twice the tokens of each block |
+| Up to 4 GiB, with twice that free | Copies all rows to new tables, which also finds every other bad block | The tokens that each block spans, unless it is of an index |
 | Larger | Copies the rows in the token interval of the damaged table, or around the damaged values of a blob file | The same, and the rest of the interval beyond 4 GiB of rows |
 | Larger, and the block is in level 0 | Moves `records/` to `damaged/` | Everything |
 

@@ -17,7 +17,9 @@ import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.LostRangesFile;
 import dev.tessaline.server.storage.format.ColdFamily;
+import dev.tessaline.server.storage.format.LogChange;
 import dev.tessaline.server.storage.memory.StorageSettings;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -31,11 +33,13 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.Options;
@@ -96,7 +100,6 @@ class BadBlockTest {
         for (KeyedValue record : TestStore.createRecords(0, TOTAL_BYTES / 500, 500)) {
             records.add(new KeyedValue(record.key(), record.value().withExtension(promise)));
         }
-        Path tables = directory.resolve("records/tables");
         try (var store = new TestStore(directory, StorageSettings.DEFAULT)) {
             store.writeAll(records);
         }
@@ -105,17 +108,62 @@ class BadBlockTest {
         int indexedCount = countIndexRows(family);
         assertThat(indexedCount).isGreaterThan(records.size() / 2);
         Path file = findLargestTable(family);
-        TestFiles.invertByte(file, Files.size(file) / 2);
-        try (DataDirectory files = DataDirectory.open(directory)) {
-            files.writeDamageReport(
-                    new CorruptionException(tables, "block checksum mismatch in " + file.getFileName()));
-        }
+        damageAndReport(file, Files.size(file) / 2);
 
         assertThat(trySalvage(exceedsCopyLimit ? TOTAL_BYTES / 2 : Long.MAX_VALUE))
                 .isTrue();
 
         assertThat(countIndexRows(family)).isEqualTo(indexedCount);
         assertThat(assertOnlyLostRangesAreMissing()).isEqualTo(RangeSet.EMPTY);
+    }
+
+    @Test
+    void badFirstBlockOfATableCostsNoEarlierToken() throws Exception {
+        writeRecords(500, true);
+        Path tables = directory.resolve("records/tables");
+        List<KeyedValue> laterRecords = TestStore.createRecords(TOTAL_BYTES, 4000, 500).stream()
+                .filter(record -> record.key().getToken() > Long.MAX_VALUE / 2)
+                .sorted(Comparator.comparing(KeyedValue::key))
+                .toList();
+        records.addAll(laterRecords);
+        List<File> earlierFiles = List.of(tables.toFile().listFiles());
+        try (var cold = new ColdStore(tables, TestStore.SMALL)) {
+            cold.write(
+                    laterRecords.stream()
+                            .<LogChange>map(record -> new LogChange.OfKey(record.key(), record.value(), false))
+                            .toList(),
+                    cold.loadCheckpoint());
+            cold.flush();
+        }
+        Path file = Stream.of(tables.toFile().listFiles())
+                .filter(table ->
+                        table.getName().endsWith(".sst") && !earlierFiles.contains(table) && table.length() > 10_000)
+                .min(Comparator.naturalOrder())
+                .orElseThrow()
+                .toPath();
+        damageAndReport(file, 20);
+
+        assertThat(assertOnlyLostRangesAreMissing().getRingFraction())
+                .isPositive()
+                .isLessThan(0.05);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The tables have only one copy of their checkpoint row",
+            withExceptions = AssertionError.class)
+    void badBlockWithTheCheckpointRowCostsNoRecord() throws Exception {
+        writeRecords(500, true);
+        damageAndReport(findLargestTable(ColdFamily.CHECKPOINT), 20);
+
+        assertThat(assertOnlyLostRangesAreMissing()).isEqualTo(RangeSet.EMPTY);
+    }
+
+    private void damageAndReport(Path table, long offset) throws IOException {
+        TestFiles.invertByte(table, offset);
+        try (DataDirectory files = DataDirectory.open(directory)) {
+            files.writeDamageReport(new CorruptionException(table, "block checksum mismatch"));
+        }
     }
 
     private int countIndexRows(ColdFamily family) throws RocksDBException {

@@ -13,8 +13,10 @@ import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractTableFilter;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -55,6 +57,10 @@ public final class ColdSnapshot implements AutoCloseable {
         this.families = families;
         snapshot = rocks.getSnapshot();
         options = new ReadOptions().setSnapshot(snapshot).setFillCache(false);
+    }
+
+    Optional<DamagedTable> findDamagedTable(ColdFamily family, String message) throws RocksDBException {
+        return DamagedTable.find(rocks, family.getHandle(families), message);
     }
 
     /** Returns whether this is a snapshot of {@code instance}. It is void once the database has been reopened. */
@@ -147,8 +153,17 @@ public final class ColdSnapshot implements AutoCloseable {
 
     /** Returns an iterator at the first row of {@code range} that follows {@code afterKey}. */
     RangeIterator openIterator(ColdFamily family, TokenRange range, @Nullable Key afterKey) {
+        return openIterator(family, range, afterKey, null);
+    }
+
+    /** @param filter selects the tables to read, and must outlive the iterator */
+    RangeIterator openIterator(
+            ColdFamily family, TokenRange range, @Nullable Key afterKey, @Nullable AbstractTableFilter filter) {
         var upperBound = new Slice(RowCodec.encodeUpperBound(range));
         ReadOptions bounded = new ReadOptions(options).setIterateUpperBound(upperBound);
+        if (filter != null) {
+            bounded.setTableFilter(filter);
+        }
         RocksIterator iterator = rocks.newIterator(family.getHandle(families), bounded);
         iterator.seek(RowCodec.encodeLowerBound(range, afterKey));
         return new RangeIterator(iterator, bounded, upperBound);

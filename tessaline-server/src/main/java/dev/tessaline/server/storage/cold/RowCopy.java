@@ -12,8 +12,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractTableFilter;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
@@ -76,6 +79,8 @@ record RowCopy(ColdFamily family, List<Path> files, RangeSet missingRanges) {
         /** The messages of the reads whose blocks are proved bad. Each names a file and an offset. */
         private final Set<String> badBlockMessages = new HashSet<>();
 
+        private @Nullable Key lastKey;
+
         Copier(RocksDatabase source, ColdSnapshot snapshot, ColdFamily outputFamily, long maxBytes, Output output) {
             this.source = source;
             this.snapshot = snapshot;
@@ -84,23 +89,85 @@ record RowCopy(ColdFamily family, List<Path> files, RangeSet missingRanges) {
             this.output = output;
         }
 
-        /**
-         * Returns the missing parts of {@code range}. After a bad block, the attempts to resume are twice as far apart each time. So
-         * at most twice the bad block is lost. After any other failure the copy resumes at the same row.
-         */
+        /** Returns the missing parts of {@code range}. */
         RangeSet copyRange(ColdFamily family, TokenRange range) throws RocksDBException, IOException {
-            List<TokenRange> missingRanges = new ArrayList<>();
-            long startToken = range.first();
+            lastKey = null;
+            RangeSet missingRanges = copyRange(family, range, List.of());
+            output.finishFile();
+            return missingRanges;
+        }
+
+        /** @param hiddenTables damaged tables that begin after {@code range} */
+        private RangeSet copyRange(ColdFamily family, TokenRange range, List<DamagedTable> hiddenTables)
+                throws RocksDBException, IOException {
+            RangeSet missingRanges = RangeSet.EMPTY;
+            try (AbstractTableFilter filter = hiddenTables.isEmpty() ? null : DamagedTable.createFilter(hiddenTables)) {
+                for (long startToken = range.first(); true; ) {
+                    RocksDBException error = readRows(family, new TokenRange(startToken, range.last()), filter, true);
+                    if (error == null && output.totalBytes < maxBytes) {
+                        return missingRanges;
+                    }
+                    long failedToken = lastKey == null ? startToken : Math.max(startToken, lastKey.getToken());
+                    Optional<DamagedTable> laterTable = error == null
+                            ? Optional.empty()
+                            : snapshot.findDamagedTable(family, String.valueOf(error.getMessage()))
+                                    .filter(table -> table.firstToken() > failedToken && !hiddenTables.contains(table));
+                    long endToken;
+                    if (laterTable.isPresent()) {
+                        endToken = Math.min(range.last(), laterTable.get().firstToken() - 1);
+                        missingRanges = missingRanges.union(copyRange(
+                                family,
+                                new TokenRange(failedToken, endToken),
+                                Stream.concat(hiddenTables.stream(), laterTable.stream())
+                                        .toList()));
+                    } else {
+                        endToken = error == null
+                                ? range.last()
+                                : findLastUnreadableToken(family, new TokenRange(failedToken, range.last()), filter);
+                        missingRanges = missingRanges.union(RangeSet.of(new TokenRange(failedToken, endToken)));
+                    }
+                    if (endToken == range.last()) {
+                        return missingRanges;
+                    }
+                    startToken = endToken + 1;
+                }
+            }
+        }
+
+        /** Finds the far side of the bad block at the start of {@code range} by seeks at doubling distances, and then by bisection. */
+        private long findLastUnreadableToken(ColdFamily family, TokenRange range, @Nullable AbstractTableFilter filter)
+                throws RocksDBException, IOException {
+            long unreadableToken = range.first();
             long stepTokens = 1;
-            Key lastKey = null;
-            int retryCount = 0;
-            while (true) {
+            boolean bisecting = false;
+            while (stepTokens > 0 && unreadableToken < range.last()) {
+                long token = Long.compareUnsigned(range.last() - unreadableToken, stepTokens) < 0
+                        ? range.last()
+                        : unreadableToken + stepTokens;
+                if (readRows(family, new TokenRange(token, range.last()), filter, false) == null) {
+                    bisecting = true;
+                } else {
+                    unreadableToken = token;
+                }
+                stepTokens = bisecting ? stepTokens / 2 : Math.min(2 * stepTokens, 1L << 60);
+            }
+            return unreadableToken;
+        }
+
+        /**
+         * Returns the error of the first bad block, or null. After any other failure it resumes at the same row.
+         *
+         * @param copiesRows whether to copy the rows that follow {@link #lastKey}, or only to seek
+         */
+        private @Nullable RocksDBException readRows(
+                ColdFamily family, TokenRange range, @Nullable AbstractTableFilter filter, boolean copiesRows)
+                throws RocksDBException, IOException {
+            for (int retryCount = 0; true; retryCount++) {
                 RocksDBException error;
-                ColdSnapshot.RangeIterator rows =
-                        snapshot.openIterator(family, new TokenRange(startToken, range.last()), lastKey);
+                ColdSnapshot.RangeIterator rows = snapshot.openIterator(family, range, lastKey, filter);
                 try {
                     RocksIterator iterator = rows.iterator();
-                    for (; iterator.isValid() && output.totalBytes < maxBytes; iterator.next()) {
+                    for (; copiesRows && iterator.isValid() && output.totalBytes < maxBytes; iterator.next()) {
                         byte[] rowKey = iterator.key();
                         lastKey = RowCodec.decodeKey(rowKey, rowKey.length);
                         byte[] row = family == outputFamily
@@ -109,33 +176,19 @@ record RowCopy(ColdFamily family, List<Path> files, RangeSet missingRanges) {
                         if (row != null) {
                             output.addRow(rowKey, row);
                         }
-                        startToken = lastKey.getToken();
-                        stepTokens = 1;
                         retryCount = 0;
                     }
                     error = findError(iterator);
-                    if (!iterator.isValid() && error == null) {
-                        break;
-                    }
                 } finally {
                     rows.close();
                 }
-                if (error != null && !isBadBlock(error)) {
-                    if (++retryCount > MAX_RETRY_COUNT_PER_ROW) {
-                        throw error;
-                    }
-                } else if (output.totalBytes >= maxBytes
-                        || Long.compareUnsigned(range.last() - startToken, stepTokens) < 0) {
-                    missingRanges.add(new TokenRange(startToken, range.last()));
-                    break;
-                } else {
-                    missingRanges.add(new TokenRange(startToken, startToken + stepTokens - 1));
-                    startToken += stepTokens;
-                    stepTokens = Math.min(2 * stepTokens, 1L << 60);
+                if (error == null || isBadBlock(error)) {
+                    return error;
+                }
+                if (retryCount == MAX_RETRY_COUNT_PER_ROW) {
+                    throw error;
                 }
             }
-            output.finishFile();
-            return RangeSet.of(missingRanges);
         }
 
         /** Returns false once the failed read has succeeded, and throws for an error that proves nothing about a block. */
