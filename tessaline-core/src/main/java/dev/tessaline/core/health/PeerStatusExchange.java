@@ -199,9 +199,9 @@ public final class PeerStatusExchange {
                 });
     }
 
-    /** A process that votes does so until it ends or leaves, and replies can be reordered. */
-    private static void recordVoting(PeerRecord status, ProcessStamp stamp, Reply reply) {
-        status.voting |= reply.voting && stamp.processId() == status.member.processId();
+    /** A process that votes does so until it ends, leaves or becomes a spare, and replies can be reordered. */
+    private void recordVoting(PeerRecord status, ProcessStamp stamp, Reply reply) {
+        status.voting |= reply.voting && stamp.processId() == status.member.processId() && !table.isSpare(status);
     }
 
     /** Selects each rack's members that follow this node in id order, up to the first that is UP. So every member is some node's peer. */

@@ -3,6 +3,7 @@ package dev.tessaline.core.health;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.runtime.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -149,6 +150,7 @@ public final class PeerTable {
     private void recordLivenessStates() {
         records.values().removeIf(peer -> !isCurrent(peer.member));
         for (PeerRecord peer : records.values()) {
+            peer.voting &= !isSpare(peer);
             if (peer.downSinceNanos != null && !isDown(peer.member.id())) {
                 peer.downSinceNanos = null;
                 peer.outage = null;
@@ -160,6 +162,12 @@ public final class PeerTable {
                 peer.downSinceNanos = peer.downSinceNanos == null ? clock.getTimeNanos() : peer.downSinceNanos;
             }
         }
+    }
+
+    /** A process that healing has replaced stops voting without ending. */
+    boolean isSpare(PeerRecord peer) {
+        Member latest = view.getMember(peer.member.id());
+        return latest != null && latest.state() == NodeState.SPARE;
     }
 
     private boolean isDown(NodeId id) {

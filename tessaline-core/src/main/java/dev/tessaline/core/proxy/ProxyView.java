@@ -4,12 +4,14 @@ import dev.tessaline.core.gossip.GossipTable;
 import dev.tessaline.core.proxy.ProxyMessages.Liveness;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.SlotReport;
 import dev.tessaline.core.ring.TokenMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,9 +26,12 @@ final class ProxyView implements ClusterView {
     private volatile Snapshot snapshot = new Snapshot(Map.of(), List.of(), TokenMap.EMPTY);
     private volatile Liveness liveness = Liveness.ALL_UP;
 
+    /** The members whose last poll has failed, since the last view of a node that was not isolated. */
+    private final Set<NodeId> silentIds = new HashSet<>();
+
     private record Snapshot(Map<NodeId, Member> membersById, List<Member> members, TokenMap tokenMap) {}
 
-    void applyUpdate(List<Member> members, Liveness newLiveness) {
+    void applyUpdate(NodeId sourceId, List<Member> members, Liveness newLiveness) {
         Snapshot previous = snapshot;
         List<Member> changed = members.stream().filter(this::isNewer).toList();
         if (!changed.isEmpty()) {
@@ -39,10 +44,26 @@ final class ProxyView implements ClusterView {
                             .toList(),
                     previous.tokenMap.withMembers(changed));
         }
+        silentIds.removeIf(id -> id.equals(sourceId) || !newLiveness.isolated());
+        setLiveness(newLiveness, !changed.isEmpty());
+    }
+
+    void recordSilence(NodeAddress address) {
+        getMembers().stream()
+                .filter(member -> member.address().equals(address))
+                .forEach(member -> silentIds.add(member.id()));
+        setLiveness(liveness, false);
+    }
+
+    /** Returns whether the last source heard no peer, so that only the proxy's own polls tell which members are DOWN. */
+    boolean isSourceIsolated() {
+        return liveness.isolated();
+    }
+
+    private void setLiveness(Liveness reported, boolean membersChanged) {
         Set<NodeId> previousDownIds = liveness.downIds();
-        // An isolated node knows less than the proxy's own timeouts show.
-        liveness = newLiveness.isolated() ? Liveness.ALL_UP : newLiveness;
-        if (!changed.isEmpty() || !previousDownIds.equals(liveness.downIds())) {
+        liveness = reported.isolated() ? new Liveness(true, Set.copyOf(silentIds), Map.of()) : reported;
+        if (membersChanged || !previousDownIds.equals(liveness.downIds())) {
             listeners.forEach(Runnable::run);
         }
     }

@@ -82,8 +82,9 @@ final class ViewFollower {
     private void changeSource(@Nullable NodeAddress previous) {
         sourceStartNanos = environment.clock().getTimeNanos();
         List<NodeAddress> members = view.getMembers().stream()
-                .filter(member ->
-                        failureCount > FAILURES_BEFORE_SEEDS ? !member.state().isDeparted() : view.isUp(member.id()))
+                .filter(member -> (failureCount > FAILURES_BEFORE_SEEDS || view.isSourceIsolated())
+                        ? !member.state().isDeparted()
+                        : view.isUp(member.id()))
                 .map(Member::address)
                 .filter(address -> !address.equals(previous))
                 .toList();
@@ -126,7 +127,7 @@ final class ViewFollower {
         failureCount = 0;
         memberDigest = reply.memberDigest();
         livenessDigest = reply.livenessDigest();
-        view.applyUpdate(reply.members(), reply.liveness());
+        view.applyUpdate(sourceId, reply.members(), reply.liveness());
         listener.onViewUpdated(source, reply);
         long presentCount = view.getMembers().stream()
                 .filter(member -> !member.state().isDeparted())
@@ -150,6 +151,7 @@ final class ViewFollower {
 
     private void handleFailure(NodeAddress source) {
         selector.recordSilence(source);
+        view.recordSilence(source);
         if (++failureCount % FAILURES_PER_WARNING == 0) {
             environment
                     .log()

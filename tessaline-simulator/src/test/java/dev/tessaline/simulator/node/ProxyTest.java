@@ -189,6 +189,26 @@ class ProxyTest {
     }
 
     @Test
+    void isNotReadyWhileItReachesOnlyAnIsolatedNode() {
+        startProxy(false);
+        List<SimulatedNode> others = cluster.getNodes().getActiveNodes().stream()
+                .filter(node -> !node.getName().equals("a1"))
+                .toList();
+        others.forEach(SimulatedNode::crash);
+        cluster.runFor(Duration.ofSeconds(30));
+
+        for (int probeCount = 0; probeCount < 100; probeCount++) {
+            assertThat(proxy.getProxy().findReadinessProblem()).isPresent();
+            cluster.runFor(Duration.ofMillis(200));
+        }
+
+        others.forEach(SimulatedNode::start);
+        cluster.runUntil(
+                "the proxy is ready",
+                () -> proxy.getProxy().findReadinessProblem().isEmpty());
+    }
+
+    @Test
     void isNotReadyWithoutMembers() {
         startProxy(false);
         NetworkRule cut = cluster.getNetwork().partition(List.of(proxy.getHost()));
