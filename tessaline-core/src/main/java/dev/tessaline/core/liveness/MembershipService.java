@@ -50,6 +50,7 @@ public final class MembershipService implements ClusterView, MembershipControl {
     private final Transport transport;
     private final MessageDispatcher dispatcher;
     private final MemberStore store;
+    private final AnnouncedStops announcedStops;
     private final GossipTable table = new GossipTable();
     private final SlotReportTable slotReports = new SlotReportTable();
     private final ViewReporter reporter;
@@ -77,6 +78,7 @@ public final class MembershipService implements ClusterView, MembershipControl {
         this.transport = transport;
         this.dispatcher = dispatcher;
         this.store = new MemberStore(environment.loop(), metadata);
+        this.announcedStops = new AnnouncedStops(metadata);
         this.reporter = new ViewReporter(environment, () -> view);
         this.publicationTimer = new CoalescingTimer(environment, this::publishView);
         loadStoredMembers();
@@ -277,7 +279,7 @@ public final class MembershipService implements ClusterView, MembershipControl {
     /** Returns whether the latest known process of {@code id} has announced its stop. */
     public boolean hasAnnouncedStop(NodeId id) {
         GossipEntry entry = table.findEntry(id);
-        return entry != null && entry.report().stopped();
+        return entry != null && (entry.report().stopped() || announcedStops.contains(entry.member()));
     }
 
     /** See {@link SlotReports#isReportedDown}. */
@@ -347,6 +349,7 @@ public final class MembershipService implements ClusterView, MembershipControl {
                 store.saveLater(current.member());
             }
             slotReports.recordEntry(current);
+            announcedStops.recordEntry(current);
             getProtocols().liveness().recordChange(previous, current);
             publicationTimer.requestRun();
         }
