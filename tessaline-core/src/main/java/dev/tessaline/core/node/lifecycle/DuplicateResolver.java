@@ -10,6 +10,7 @@ import dev.tessaline.core.ownership.OwnershipService;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.core.ring.RangeSet;
 import java.time.Duration;
 import java.util.function.Consumer;
 
@@ -96,9 +97,11 @@ final class DuplicateResolver {
         return new ProcessRank(getAuthority(), local.generation(), local.processId(), local.address());
     }
 
+    /** A process without tokens, such as a spare, has none of the ranges of those that it takes later. */
     private void updateCompleteness() {
-        complete = complete
-                || ownership.findProvedRanges().containsAll(view.getTokenMap().getTokenRanges(local.id()));
+        RangeSet ranges = view.getTokenMap().getTokenRanges(local.id());
+        complete =
+                !ranges.isEmpty() && (complete || ownership.findProvedRanges().containsAll(ranges));
     }
 
     private Authority getAuthority() {
@@ -107,7 +110,7 @@ final class DuplicateResolver {
             return Authority.NONE;
         }
         updateCompleteness();
-        if (!complete) {
+        if (!complete && !view.getTokenMap().getTokenRanges(local.id()).isEmpty()) {
             return Authority.PARTIAL_OWNER;
         }
         return voting ? Authority.VOTING_OWNER : Authority.PROVED_OWNER;
