@@ -88,7 +88,7 @@ final class SimulatedFiles implements StoreFiles {
     /** Simulated files are damaged only on their way. */
     @Override
     public void verifyTableFile(StoreFile file, Completion completion) {
-        disk.getStagingArea().countTableVerification();
+        disk.getStagingArea().recordTableVerification(file);
         session.readLater(() -> file, Callback.of(_ -> completion.onComplete(null), completion::onComplete));
     }
 

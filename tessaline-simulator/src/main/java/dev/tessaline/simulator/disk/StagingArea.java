@@ -1,6 +1,7 @@
 package dev.tessaline.simulator.disk;
 
 import dev.tessaline.core.store.StoreFile;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,7 +20,7 @@ public final class StagingArea {
     private final Map<StoreFile, byte[]> contentsByFile = new HashMap<>();
     private final Set<StoreFile> verifiedFiles = new HashSet<>();
     private double damageProbability = DEFAULT_DAMAGE_PROBABILITY;
-    private int tableVerificationCount;
+    private final List<StoreFile> verifiedTables = new ArrayList<>();
     private double refusalProbability = DEFAULT_REFUSAL_PROBABILITY;
 
     StagingArea(RandomGenerator random) {
@@ -46,13 +47,13 @@ public final class StagingArea {
                 .sum();
     }
 
-    /** Returns how often peers have had this disk verify one of its own files. */
-    public int getTableVerificationCount() {
-        return tableVerificationCount;
+    /** Returns its own files that peers have had this disk verify, with repetitions. */
+    public List<StoreFile> getVerifiedTables() {
+        return verifiedTables;
     }
 
-    void countTableVerification() {
-        tableVerificationCount++;
+    void recordTableVerification(StoreFile file) {
+        verifiedTables.add(file);
     }
 
     /** Shortens every staged file by one byte. */

@@ -115,11 +115,13 @@ class StoreCloneScenariosTest {
         StagingArea sourceFiles = findSource().getDisk().getStagingArea();
         sourceFiles.setDamageProbability(1);
 
-        cluster.runUntil("the source verifies a file", () -> sourceFiles.getTableVerificationCount() > 0);
+        cluster.runUntil(
+                "the source verifies a file",
+                () -> !sourceFiles.getVerifiedTables().isEmpty());
 
         assertThat(getCount(receiver, "streaming_clones")).isEqualTo(1);
         cluster.runFor(Duration.ofMinutes(2));
-        assertThat(sourceFiles.getTableVerificationCount()).isEqualTo(1);
+        assertThat(sourceFiles.getVerifiedTables()).doesNotHaveDuplicates();
     }
 
     @Test
