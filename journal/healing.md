@@ -81,17 +81,13 @@ A spare that receives a handoff from a returned node discards its partial copies
 
 ## What still needs a person
 
-A rebuild can wait for another dead node of its rack, and so [hold the concurrency limit](simulator.md#the-failed-seeds-before-the-release-of-070) that this node's healing waits for.
-
-A witness that dies for good during a takeover can block it, in about 1 of 150 healing runs. The new owner has written its entry and does not vote until both
-witnesses have recorded it, or a fenced owner is unproved and the claim cannot be withdrawn. One rack votes, so there are no two witnesses to consent. `remove` ends
-both without a loss. Two ways out were rejected:
+A witness that dies for good before the new owner has merged it may hold the only copy of a write, so healing leaves it alone. [Later cases are healed](bugs/bug-healing-waits-for-an-operator.md).
+Two other ways out were rejected:
 
 - Write the entry only while both witnesses answer. That helps if the old owner returns. If it is dead too, which is likelier, `remove` no longer suffices and `recover` is needed.
 - Consent beside a fenced rack. If the excluded node then returns, two live racks are fenced for a whole rebuild.
 
-The simplest remaining case to automate is two dead nodes of different groups in a cluster of under 100, which suspend healing for ever. Consent alone makes acting safe, so a suspension by exactly two nodes could end after
-twelve delays. That would also heal a rack of two nodes after a long outage. It is not built. The likelier cases need `confirm-disk`; see below.
+The likelier cases need `confirm-disk`; see below.
 
 ## Rejected: serving after a reboot beside a dead replica
 

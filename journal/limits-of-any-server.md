@@ -52,7 +52,7 @@ A range must take writes while one rack is down, so such a write is on two disks
 That must be served without an operator. Nothing holds the write, so no rule could return it either ([K9](bugs/bug-K9-two-racks-rolled-back.md)).
 
 **Checked:** whether the loss is at least reported when a trace survives. A restart proof, or a running peer that has seen a later log position, makes the node stale, and the range then waits for `recover`.
-A peer is asked only at the start, so one that is down then reports nothing later. Asking it before the first vote would turn some silent losses into refusals. It would also refuse the common case in which that peer has every write, and it cannot cover a snapshot from after the peer's failure. It was not built.
+A peer that is down at the start is [asked before the first vote](bugs/bug-late-peer-hides-a-rollback-of-two-racks.md). That cannot cover a snapshot from after the peer's failure.
 
 ## One rack is down, and all clocks of the others pause
 

@@ -141,6 +141,8 @@ Where storage has lost records to a bad block, the node drops its role as if it 
 2. records that entry fully and merges what it missed from both witnesses;
 3. votes.
 
+Before step 3, an unproved range asks each witness for the progress that it has seen from earlier generations. If that exceeds the directory's, the range needs both witnesses to vote.
+
 Meanwhile it acknowledges no store. It still writes those above a witness's replicated round, so that it falls no further behind. If it is beyond both witnesses' logs, it may replace its copy once both hold all of it.
 
 With a proved directory, one witness is enough if the other witness or a claimant does not
@@ -175,7 +177,7 @@ SPARE and OUT members have no tokens. OUT is no departure: quorums, recording an
 
 | Step | Spare S | Effect |
 |---|---|---|
-| 1 | Has seen X DOWN for the delay, and obtains **consent** for every range of X from its voting owners in both other racks. | |
+| 1 | Has seen X DOWN for the delay, and obtains **consent** for every range of X from its owners in both other racks, which vote or have written the entry of their takeover. | |
 | 2 | Publishes JOINING with X's tokens, and names X as its predecessor. | X still wins the tokens. |
 | 3 | Obtains consent again after 3 s, and publishes X as OUT. If it gets none for 10 s, it releases the tokens, and becomes SPARE again. | S is the target. |
 | 4 | Takes over the ranges, and publishes NORMAL. | X is fenced, and then superseded. |
@@ -205,6 +207,9 @@ If S's disk stays full, S gossips that it **yields**, and is then replaced like 
 
 One of the first three NORMAL members removes an OUT or SPARE member that stays DOWN and fails its probes. That gives up the member's copies, so a voting owner of every range
 in every rack must consent. It does so if its descriptor has no claim and does not name the member. A poll that lacks answers is repeated at once, for as long as it gains some.
+
+A claimant that has written its entry, and waits for an OUT or SPARE member to accept it, removes that member once it has been DOWN for the delay. Both other racks must consent for the whole ring,
+each by a voting, unfenced owner or by a proved claimant that has written its entry. They then hold every acknowledged write.
 
 ## Recovery with data loss
 

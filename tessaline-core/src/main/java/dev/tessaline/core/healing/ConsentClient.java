@@ -15,12 +15,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Asks the members whose consent an exclusion or a removal needs. Confined to the control loop. */
 final class ConsentClient {
@@ -51,21 +53,94 @@ final class ConsentClient {
         List<Member> members = listMembersToAsk(policy.createSpreadMap(subject), ranges, racks).stream()
                 .filter(member -> !member.id().equals(subject.id()))
                 .toList();
+        var request = new ConsentServer.Request(
+                subject.id(), spread ? ConsentServer.Action.SPREAD : ConsentServer.Action.REPLACE);
+        Function<Map<NodeId, ConsentServer.Reply>, Optional<String>> shortageFinder = replies ->
+                spread ? findFullReceiver(subject.rack(), members, replies) : findLocalShortage(ranges, replies);
         pollMembers(
                 members,
-                new ConsentServer.Request(
-                        subject.id(), spread ? ConsentServer.Action.SPREAD : ConsentServer.Action.REPLACE),
-                replies -> findRefusal(racks, members, ranges, replies)
-                        .or(() -> spread
-                                ? findFullReceiver(subject.rack(), members, replies)
-                                : findLocalShortage(ranges, replies)),
+                request,
+                replies -> findRefusal(racks, members, ranges, replies).or(() -> shortageFinder.apply(replies)),
                 onConsent,
-                (refusal, _) -> onRefusal.accept(refusal));
+                (refusal, replies) -> {
+                    List<Member> otherMembers = listFormerTargets(subject, members, ranges, replies);
+                    if (otherMembers.isEmpty()) {
+                        onRefusal.accept(refusal);
+                        return;
+                    }
+                    pollMembers(
+                            otherMembers,
+                            request,
+                            otherReplies -> {
+                                Map<NodeId, ConsentServer.Reply> allReplies = new TreeMap<>(replies);
+                                allReplies.putAll(otherReplies);
+                                List<Member> allMembers = Stream.concat(
+                                                members.stream(),
+                                                otherMembers.stream()
+                                                        .filter(member -> isOwner(otherReplies.get(member.id()))))
+                                        .toList();
+                                return findRefusal(racks, allMembers, ranges, allReplies)
+                                        .or(() -> shortageFinder.apply(allReplies));
+                            },
+                            onConsent,
+                            (laterRefusal, _) -> onRefusal.accept(laterRefusal));
+                });
+    }
+
+    /**
+     * A NORMAL node that has changed its tokens still owns its former ranges, which the token map does not show. So this lists the other members of
+     * each witness rack whose targets raise no objection, but do not vote on all of {@code ranges}.
+     */
+    private List<Member> listFormerTargets(
+            Member subject, List<Member> askedMembers, RangeSet ranges, Map<NodeId, ConsentServer.Reply> replies) {
+        if (askedMembers.stream()
+                .map(member -> replies.get(member.id()))
+                .anyMatch(reply ->
+                        reply == null || (isOwner(reply) && !reply.refusal().isEmpty()))) {
+            return List.of();
+        }
+        List<Integer> incompleteRacks = IntStream.range(0, Member.RACK_COUNT)
+                .boxed()
+                .filter(rack -> rack != subject.rack()
+                        && findRefusal(List.of(rack), askedMembers, ranges, replies)
+                                .isPresent())
+                .toList();
+        return listActiveUpMembers(incompleteRacks).stream()
+                .filter(member -> !replies.containsKey(member.id()))
+                .toList();
+    }
+
+    private static boolean isOwner(ConsentServer.@Nullable Reply reply) {
+        return reply != null && !reply.refusal().equals(ConsentServer.NO_SHARED_RANGE_REFUSAL);
+    }
+
+    private List<Member> listActiveUpMembers(List<Integer> racks) {
+        return context.membership().getMembers().stream()
+                .filter(member -> racks.contains(member.rack())
+                        && member.isActive()
+                        && context.membership().isUp(member.id()))
+                .toList();
     }
 
     /** Runs {@code onConsent} if every range has a voting owner in each rack that consents to the removal of {@code subject}. */
     void requestRemovalConsent(Member subject, Runnable onConsent, Consumer<String> onRefusal) {
-        pollForRemoval(subject, -1, onConsent, onRefusal);
+        List<Integer> racks = IntStream.range(0, Member.RACK_COUNT).boxed().toList();
+        pollForRemoval(
+                new ConsentServer.Request(subject.id(), ConsentServer.Action.REMOVE), racks, -1, onConsent, onRefusal);
+    }
+
+    /** Runs {@code onConsent} if both other racks hold every range in full, and consent to the removal of {@code subject}. */
+    void requestWitnessRemovalConsent(Member subject, Runnable onConsent, Consumer<String> onRefusal) {
+        List<Integer> racks = IntStream.range(0, Member.RACK_COUNT)
+                .filter(rack -> rack != subject.rack())
+                .boxed()
+                .toList();
+        pollForRemoval(
+                new ConsentServer.Request(subject.id(), ConsentServer.Action.REMOVE_WITNESS),
+                racks,
+                -1,
+                onConsent,
+                onRefusal);
     }
 
     /**
@@ -73,40 +148,39 @@ final class ConsentClient {
      * check. So a poll that lacks replies is repeated at once, while it gets more than {@code previousReplyCount}.
      */
     private void pollForRemoval(
-            Member subject, int previousReplyCount, Runnable onConsent, Consumer<String> onRefusal) {
-        List<Integer> racks = IntStream.range(0, Member.RACK_COUNT).boxed().toList();
-        List<Member> members = context.membership().getMembers().stream()
-                .filter(member -> member.isActive() && context.membership().isUp(member.id()))
-                .toList();
+            ConsentServer.Request request,
+            List<Integer> racks,
+            int previousReplyCount,
+            Runnable onConsent,
+            Consumer<String> onRefusal) {
+        List<Member> members = listActiveUpMembers(racks);
         pollMembers(
                 members,
-                new ConsentServer.Request(subject.id(), ConsentServer.Action.REMOVE),
+                request,
                 replies -> findRefusal(racks, members, RangeSet.ALL, replies),
                 onConsent,
-                (refusal, replyCount) -> {
-                    if (replyCount > previousReplyCount && replyCount < members.size()) {
-                        pollForRemoval(subject, replyCount, onConsent, onRefusal);
+                (refusal, replies) -> {
+                    if (replies.size() > previousReplyCount && replies.size() < members.size()) {
+                        pollForRemoval(request, racks, replies.size(), onConsent, onRefusal);
                     } else {
                         onRefusal.accept(refusal);
                     }
                 });
     }
 
-    /** {@code onRefusal} receives the cause and the number of replies. */
+    /** {@code onRefusal} receives the cause and the replies that are still current. */
     private void pollMembers(
             List<Member> members,
             ConsentServer.Request request,
             Function<Map<NodeId, ConsentServer.Reply>, Optional<String>> refusalFinder,
             Runnable onConsent,
-            ObjIntConsumer<String> onRefusal) {
+            BiConsumer<String, Map<NodeId, ConsentServer.Reply>> onRefusal) {
         long startNanos = context.getTimeNanos();
         poll.collectReplies(members, request, replies -> {
             if (context.getTimeNanos() - startNanos > 2 * POLL_TIMEOUT.toNanos()) {
-                onRefusal.accept("the replies are outdated", replies.size());
+                onRefusal.accept("the replies are outdated", Map.of());
             } else {
-                refusalFinder
-                        .apply(replies)
-                        .ifPresentOrElse(refusal -> onRefusal.accept(refusal, replies.size()), onConsent);
+                refusalFinder.apply(replies).ifPresentOrElse(refusal -> onRefusal.accept(refusal, replies), onConsent);
             }
         });
     }

@@ -17,10 +17,11 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Answers whether a member may be excluded or removed. A witness consents for the ranges on which it votes, and a node of the
+ * Answers whether a member may be excluded or removed. A witness consents for the ranges on which it votes or has finished the transfers of a takeover, and a node of the
  * subject's rack for those that would spread to it. Consent to an exclusion protects availability and saves transfers; no write depends
  * on it. Confined to the control loop.
  */
@@ -33,9 +34,12 @@ final class ConsentServer {
 
     static final int MAX_DISK_USAGE_PERCENT = 80;
 
+    static final String NO_SHARED_RANGE_REFUSAL = "it does not vote on the node's ranges";
+
     private final HealingContext context;
     private final HealingPolicy policy;
     private final PublishedRanges publishedRanges;
+    private final Supplier<RangeSet> openingRanges;
     private final LocalHealth health;
     private final Map<NodeId, Consent> consentsBySubject = new HashMap<>();
 
@@ -46,7 +50,9 @@ final class ConsentServer {
         /** Exclude it, although no spare takes its tokens. */
         SPREAD,
         /** Remove it for good. It has no tokens. */
-        REMOVE
+        REMOVE,
+        /** The same while its rack lacks an owner; see {@link WitnessRemover}. Since feature level 6. */
+        REMOVE_WITNESS
     }
 
     record Request(NodeId subjectId, Action action) implements Encodable {
@@ -87,7 +93,13 @@ final class ConsentServer {
 
     private record Consent(int rack, RangeSet ranges, long timeNanos) {}
 
-    ConsentServer(HealingContext context, HealingPolicy policy, PublishedRanges publishedRanges, LocalHealth health) {
+    ConsentServer(
+            HealingContext context,
+            HealingPolicy policy,
+            PublishedRanges publishedRanges,
+            Supplier<RangeSet> openingRanges,
+            LocalHealth health) {
+        this.openingRanges = openingRanges;
         this.context = context;
         this.policy = policy;
         this.publishedRanges = publishedRanges;
@@ -100,13 +112,13 @@ final class ConsentServer {
                 .watchPeers(member -> member.isActive()
                         && !policy.isSuspended()
                         && member.rack() != context.getLocalMember().rack()
-                        && !findSharedRanges(member).isEmpty());
+                        && (!findSharedRanges(member).isEmpty() || isReceivingRangesOf(member)));
     }
 
     private Reply answerRequest(Request request) {
         Member subject = context.membership().getMember(request.subjectId);
-        if (subject != null && request.action == Action.REMOVE) {
-            return answerRemoval(subject);
+        if (subject != null && (request.action == Action.REMOVE || request.action == Action.REMOVE_WITNESS)) {
+            return answerRemoval(subject, request.action);
         }
         if (subject == null || !policy.isSubject(subject)) {
             return Reply.refuse("the node is not DOWN in its view");
@@ -120,9 +132,16 @@ final class ConsentServer {
                 : answerAsWitness(subject, request.action == Action.SPREAD);
     }
 
-    private Reply answerRemoval(Member subject) {
+    private Reply answerRemoval(Member subject, Action action) {
         if (!policy.isRemovable(subject)) {
             return Reply.refuse("the node is UP or has tokens in its view, or healing is suspended");
+        }
+        if (action == Action.REMOVE_WITNESS) {
+            int localRack = context.getLocalMember().rack();
+            RangeSet votingRanges = publishedRanges
+                    .getSnapshot()
+                    .findRanges(state -> state.voting() && !state.descriptor().isFenced(localRack));
+            return new Reply(votingRanges.union(openingRanges.get()), "", 0);
         }
         RangeSet ranges = publishedRanges
                 .getSnapshot()
@@ -141,7 +160,7 @@ final class ConsentServer {
     private Reply answerAsWitness(Member subject, boolean spread) {
         RangeSet ranges = findSharedRanges(subject);
         if (ranges.isEmpty()) {
-            return Reply.refuse("it does not vote on the node's ranges");
+            return Reply.refuse(NO_SHARED_RANGE_REFUSAL);
         }
         if (policy.computeRemainingDelay(subject, spread, context.peers().getUnreachableDuration(subject.id()))
                 .isPositive()) {
@@ -152,12 +171,23 @@ final class ConsentServer {
         }
         consentsBySubject.put(subject.id(), new Consent(subject.rack(), ranges, context.getTimeNanos()));
         long storedBytes = health.createReport().getMeasureOrZero(Measure.STORED_BYTES);
-        return new Reply(ranges, "", (long)
-                (storedBytes / publishedRanges.getVotingRanges().getRingFraction()));
+        return new Reply(ranges, "", (long) (storedBytes / findCompleteRanges().getRingFraction()));
     }
 
     private RangeSet findSharedRanges(Member subject) {
-        return policy.findRanges(subject).intersect(publishedRanges.getVotingRanges());
+        return policy.findRanges(subject).intersect(findCompleteRanges());
+    }
+
+    private RangeSet findCompleteRanges() {
+        return publishedRanges.getVotingRanges().union(openingRanges.get());
+    }
+
+    /** Otherwise the delay would begin anew when this node first votes on a range of {@code member}. */
+    private boolean isReceivingRangesOf(Member member) {
+        return policy.findRanges(member)
+                .intersects(context.membership()
+                        .getTokenMap()
+                        .getTargetRanges(context.localProcess().getNodeId()));
     }
 
     private boolean isOtherRackHealing(int subjectRack, RangeSet ranges) {

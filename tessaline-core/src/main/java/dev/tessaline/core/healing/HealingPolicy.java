@@ -4,9 +4,11 @@ import dev.tessaline.core.liveness.MembershipService;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ring.HealingRecord;
 import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenMap;
+import dev.tessaline.core.runtime.Cancellable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,9 +33,16 @@ final class HealingPolicy {
 
     private final HealingContext context;
     private final MembershipService membership;
+    private final Runnable onTimeout;
     private List<Member> subjects = List.of();
     private HealingRecord latestPause = HealingRecord.NONE;
     private boolean manyNodesDown;
+
+    /** The DOWN members if they are exactly two, which is more often two deaths than the outage of a rack. */
+    private Set<NodeId> downPairIds = Set.of();
+
+    private Cancellable downPairTimer = () -> {};
+    private boolean downPairExpired;
 
     /** When this process started, or healing was last paused or suspended. No earlier time counts toward a delay. */
     private long graceStartNanos;
@@ -44,7 +53,9 @@ final class HealingPolicy {
     /** Every node of a subject's rack asks for its initiators twice a second, so they are computed once per view. */
     private final Map<Member, List<Member>> initiatorsBySubject = new HashMap<>();
 
-    HealingPolicy(HealingContext context) {
+    /** @param onTimeout must call {@link #updateView} */
+    HealingPolicy(HealingContext context, Runnable onTimeout) {
+        this.onTimeout = onTimeout;
         this.context = context;
         this.membership = context.membership();
         this.graceStartNanos = context.getTimeNanos();
@@ -62,7 +73,8 @@ final class HealingPolicy {
             if (HealingRecord.PAUSE_ORDER.compare(member.healing(), latestPause) > 0) {
                 latestPause = member.healing();
             }
-            if (member.isActive()) {
+            // A successor has no data while its predecessor remains.
+            if (member.isActive() && member.findRemainingPredecessor(membership) == null) {
                 activeCounts[member.rack()]++;
                 if (!membership.isUp(member.id())) {
                     downMembers.add(member);
@@ -72,16 +84,40 @@ final class HealingPolicy {
         updateUpRacks();
         initiatorsBySubject.clear();
         subjects = membership.getMembers().stream().filter(this::isSubject).toList();
+        updateDownPair(downMembers);
         manyNodesDown = membership.isIsolated()
-                || isAboveFraction(
-                        downMembers.size(), IntStream.of(activeCounts).sum(), MAX_DOWN_FRACTION)
-                || IntStream.range(0, Member.RACK_COUNT)
-                        .anyMatch(rack -> isAboveFraction(
-                                downMembers.stream()
-                                        .filter(member -> member.rack() == rack)
-                                        .count(),
-                                activeCounts[rack],
-                                MAX_DOWN_FRACTION_OF_RACK));
+                || (!downPairExpired
+                        && (isAboveFraction(
+                                        downMembers.size(),
+                                        IntStream.of(activeCounts).sum(),
+                                        MAX_DOWN_FRACTION)
+                                || IntStream.range(0, Member.RACK_COUNT)
+                                        .anyMatch(rack -> isAboveFraction(
+                                                downMembers.stream()
+                                                        .filter(member -> member.rack() == rack)
+                                                        .count(),
+                                                activeCounts[rack],
+                                                MAX_DOWN_FRACTION_OF_RACK))));
+    }
+
+    private void updateDownPair(List<Member> downMembers) {
+        Set<NodeId> ids = downMembers.size() == 2 && !membership.isIsolated()
+                ? Set.of(downMembers.getFirst().id(), downMembers.getLast().id())
+                : Set.of();
+        if (ids.equals(downPairIds)) {
+            return;
+        }
+        downPairIds = ids;
+        downPairExpired = false;
+        downPairTimer.cancel();
+        if (!ids.isEmpty()) {
+            downPairTimer = context.environment()
+                    .loop()
+                    .schedule(context.settings().getLimitTimeout(), () -> {
+                        downPairExpired = true;
+                        onTimeout.run();
+                    });
+        }
     }
 
     private void updateUpRacks() {
@@ -146,7 +182,7 @@ final class HealingPolicy {
                 .filter(member -> precedes(member, subject))
                 .count();
         long rebuildingCount = otherSuccessors.stream()
-                .filter(member -> member.findRemainingPredecessor(membership) == null)
+                .filter(member -> member.findRemainingPredecessor(membership) == null && !mayAwait(member, subject))
                 .count();
         if (countRecentExclusions() + announcedCount >= context.settings().dailyLimit()) {
             return HealingWait.DAILY_LIMIT;
@@ -154,6 +190,18 @@ final class HealingPolicy {
         return rebuildingCount + announcedCount >= context.settings().concurrencyLimit()
                 ? HealingWait.CONCURRENCY_LIMIT
                 : null;
+    }
+
+    /** A rebuild that waits for ranges of {@code subject} ends only after its exclusion. The token map shows only some such waits. */
+    private boolean mayAwait(Member successor, Member subject) {
+        return successor.rack() == subject.rack()
+                && (context.peers()
+                                        .getDownDuration(subject.id())
+                                        .compareTo(context.settings().getLimitTimeout())
+                                >= 0
+                        || membership.getTokenMap().getPendingRanges().stream()
+                                .anyMatch(pending -> pending.source().equals(subject.id())
+                                        && pending.target().equals(successor.id())));
     }
 
     private static boolean precedes(Member successor, Member subject) {
@@ -263,6 +311,14 @@ final class HealingPolicy {
                         .filter(other -> other.state() == NodeState.NORMAL && membership.isUp(other.id()))
                         .limit(MAX_INITIATOR_COUNT)
                         .anyMatch(context.getLocalMember()::equals);
+    }
+
+    /** Returns whether {@code member} has been DOWN for long enough that a takeover no longer waits for it. */
+    boolean isWitnessRemovalDue(Member member) {
+        return isRemovable(member)
+                && context.localProcess().isActive(FeatureLevel.LEVEL_6)
+                && computeRemainingDelay(member, false, context.peers().getDownDuration(member.id()))
+                        .isZero();
     }
 
     /** Returns the token map after the ranges of {@code subject} have spread. */

@@ -6,8 +6,10 @@ import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Completion;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Runs one node's part in healing. Confined to the control loop. */
@@ -18,15 +20,22 @@ public final class HealingService {
     private final ConsentServer consentServer;
     private final HealingInitiator initiator;
     private final StandbyRemover remover;
+    private final WitnessRemover witnessRemover;
 
-    public HealingService(HealingContext context, PublishedRanges publishedRanges, LocalHealth health) {
+    /** @param openingRanges gives the ranges whose takeover has merged both witnesses, and waits until they accept its entry */
+    public HealingService(
+            HealingContext context,
+            PublishedRanges publishedRanges,
+            Supplier<RangeSet> openingRanges,
+            LocalHealth health) {
         this.context = context;
         this.membership = context.membership();
-        this.policy = new HealingPolicy(context);
-        this.consentServer = new ConsentServer(context, policy, publishedRanges, health);
+        this.policy = new HealingPolicy(context, this::updateView);
+        this.consentServer = new ConsentServer(context, policy, publishedRanges, openingRanges, health);
         ConsentClient consent = new ConsentClient(context, policy, health);
         this.initiator = new HealingInitiator(context, policy, consent);
         this.remover = new StandbyRemover(context, policy, consent);
+        this.witnessRemover = new WitnessRemover(context, policy, consent, publishedRanges, openingRanges);
         health.addCheck(initiator::findBlockedAttempt);
     }
 
@@ -34,6 +43,7 @@ public final class HealingService {
     public void start() {
         consentServer.start();
         remover.start();
+        witnessRemover.start();
         membership.addListener(this::updateView);
         updateView();
     }
@@ -75,5 +85,6 @@ public final class HealingService {
         policy.updateView();
         initiator.requestCheck();
         remover.requestCheck();
+        witnessRemover.requestCheck();
     }
 }

@@ -19,6 +19,11 @@ public record HealingSettings(
     /** Spreading fills the other nodes of the rack, and a later replacement moves the data a second time. */
     private static final int SPREAD_DELAY_FACTOR = 12;
 
+    /** Returns how long a limit that protects only bandwidth may keep healing from a member. */
+    Duration getLimitTimeout() {
+        return delay.multipliedBy(SPREAD_DELAY_FACTOR);
+    }
+
     /** Returns how long a member must be unreachable before its ranges move to a spare, or {@code spread} over its rack. */
     public Duration getRequiredDelay(boolean stopAnnounced, boolean spread) {
         Duration required = spread ? delay.multipliedBy(SPREAD_DELAY_FACTOR) : delay;

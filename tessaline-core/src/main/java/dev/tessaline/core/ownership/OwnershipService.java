@@ -26,6 +26,7 @@ import dev.tessaline.core.ownership.state.LocalRange;
 import dev.tessaline.core.ownership.state.OwnershipContext;
 import dev.tessaline.core.ownership.state.RangeCommitter;
 import dev.tessaline.core.ownership.state.RangeTable;
+import dev.tessaline.core.ownership.state.RollbackEvidence;
 import dev.tessaline.core.ownership.state.StoreMonitor;
 import dev.tessaline.core.ownership.status.OwnershipEvents;
 import dev.tessaline.core.ownership.status.OwnershipStatus;
@@ -140,6 +141,7 @@ public final class OwnershipService {
             RangeSet salvagedRanges,
             RangeSet lostRanges,
             BootClockCheck bootClock,
+            RollbackEvidence rollbackEvidence,
             Runnable onDurable) {
         ProcessRef process = new ProcessRef(local.id(), local.processId());
         OwnershipContext context = new OwnershipContext(
@@ -149,6 +151,7 @@ public final class OwnershipService {
                 new OwnershipEvents(environment, clusterView),
                 new StoreMonitor(environment.loop(), metadataStore, barrier),
                 bootClock,
+                rollbackEvidence,
                 localProcess,
                 process,
                 new ProcessChain(metadataStore, process, settings.diskTrust().hasPredecessorEnded(mode)),
@@ -228,6 +231,16 @@ public final class OwnershipService {
     public RangeSet findProvedRanges() {
         return findRanges(
                 range -> range.getRole() == Role.OWNER && !range.getRecord().isUnproved());
+    }
+
+    public boolean hasUnprovedRange() {
+        return !findRanges(range -> range.getRecord().isUnproved()).isEmpty();
+    }
+
+    /** Returns the ranges whose takeover has merged both witnesses, and only waits until they accept its entry. */
+    public RangeSet findOpeningRanges() {
+        return findRanges(range ->
+                range.isOpeningTerm() && !range.isFenced() && !range.getRecord().isUnproved());
     }
 
     /**

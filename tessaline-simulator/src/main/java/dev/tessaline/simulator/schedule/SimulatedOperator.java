@@ -1,9 +1,5 @@
 package dev.tessaline.simulator.schedule;
 
-import dev.tessaline.core.ownership.descriptor.Epoch;
-import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
-import dev.tessaline.core.ownership.descriptor.ReplicaState;
-import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;
@@ -14,10 +10,8 @@ import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -25,7 +19,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class SimulatedOperator {
     private static final int MAX_RACK_SIZE = 4;
     private static final int MAX_WEIGHT = 3;
-    private static final int MIN_BLOCKING_CHECK_COUNT = 5;
+
     private static final Duration REMOVAL_RETRY_INTERVAL = Duration.ofMillis(500);
     private static final Duration SEED_WAIT_DURATION = Duration.ofSeconds(4);
     private static final Duration CONVICTION_DURATION = Duration.ofSeconds(8);
@@ -38,10 +32,8 @@ final class SimulatedOperator {
     /** The nodes that were ever asked to leave, or chosen for removal. */
     private final Set<SimulatedNode> departingNodes = new HashSet<>();
 
-    /** The nodes that healing must replace, so that this operator removes one only if it {@link #blocksTakeover}. */
+    /** The nodes that healing must replace, so that this operator removes none. */
     private final List<SimulatedNode> deadNodes = new ArrayList<>();
-
-    private final Map<SimulatedNode, Integer> blockingCheckCounts = new HashMap<>();
 
     SimulatedOperator(FaultContext context, DamageLimit limit, NetworkFaults networkFaults) {
         this.context = context;
@@ -258,7 +250,7 @@ final class SimulatedOperator {
         }
         for (SimulatedNode node : List.copyOf(nodes.getAllNodes())) {
             if (node.isRetired()
-                    && (!deadNodes.contains(node) || blocksTakeover(node))
+                    && !deadNodes.contains(node)
                     && !node.hasActiveDuplicate()
                     && limit.hasDamagedAnyRack()) {
                 addNodeIfLastOfRack(node);
@@ -266,34 +258,6 @@ final class SimulatedOperator {
             }
         }
         context.scheduler.schedule(CONVICTION_DURATION, this::superviseCluster);
-    }
-
-    /**
-     * A witness or a claimant that dies during a takeover can leave one rack that votes, and healing needs two. A fence is normally
-     * withdrawn within seconds, so only one that lasts counts.
-     */
-    private boolean blocksTakeover(SimulatedNode dead) {
-        boolean blocking = nodes.getRunningMembers().stream()
-                .filter(node -> node.getRack() != dead.getRack())
-                .anyMatch(node -> !node.getStates()
-                        .findRanges(state ->
-                                isOwnerOrClaimant(dead, state.descriptor()) && isInTakeover(state, node.getRack()))
-                        .isEmpty());
-        int checkCount = blocking ? blockingCheckCounts.getOrDefault(dead, 0) + 1 : 0;
-        blockingCheckCounts.put(dead, checkCount);
-        return checkCount >= MIN_BLOCKING_CHECK_COUNT;
-    }
-
-    private static boolean isOwnerOrClaimant(SimulatedNode node, RangeDescriptor descriptor) {
-        return descriptor.getEntry(node.getRack()).owner().equals(node.getId())
-                || descriptor.claims().stream().anyMatch(claim -> claim.node().equals(node.getId()));
-    }
-
-    private static boolean isInTakeover(ReplicaState state, int rack) {
-        Epoch epoch = state.descriptor().getEntry(rack).epoch();
-        return state.role() == Role.OWNER
-                && (state.descriptor().isFenced(rack)
-                        || (!state.voting() && epoch.sequence() == 0 && epoch.isAbove(Epoch.GENESIS)));
     }
 
     /** The removal of a rack's last member with tokens is refused with this advice, even if the rack has a spare. */

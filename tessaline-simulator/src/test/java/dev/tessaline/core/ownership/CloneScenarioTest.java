@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.node.context.NodeListener.StopReason;
 import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.core.ownership.message.RecoveryRequest;
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +103,14 @@ class CloneScenarioTest {
         scenario.assertKeyIsRefused(original);
 
         scenario.network.heal();
+        scenario.cluster.runFor(LONG_WAIT);
+        // The third has seen later writes of both, and cannot know whether it has them all.
+        scenario.assertKeyIsRefused(original);
+        scenario.cluster.<RangeSet>runCommand(
+                "recover",
+                callback -> scenario.ownerC
+                        .getAdmin()
+                        .startRecovery(new RecoveryRequest(RangeSet.ALL, List.of()), callback::onSuccess));
         scenario.cluster.awaitSettled();
         scenario.ownerC.crash();
         scenario.assertReadable(original, valueIds);

@@ -41,7 +41,7 @@ import java.util.stream.Stream;
  * A simulated cluster with commands and observations in the terms of the ownership protocol. It follows the range of one
  * key, and the simulator's checkers verify every promise while a scenario runs.
  */
-final class OwnershipScenario {
+public final class OwnershipScenario {
     static final int RACK_A = 0;
     static final int RACK_B = 1;
     static final int RACK_C = 2;
@@ -211,7 +211,7 @@ final class OwnershipScenario {
     }
 
     /** Matches the batches of {@code source} that contain a request of {@code kind}. */
-    static Predicate<Packet> matchRequests(SimulatedNode source, RangeRequest.Kind kind) {
+    public static Predicate<Packet> matchRequests(SimulatedNode source, RangeRequest.Kind kind) {
         return matchRangeMessages(source).and(packet -> {
             if (packet.isReply() || !packet.source().equals(source.getHost())) {
                 return false;

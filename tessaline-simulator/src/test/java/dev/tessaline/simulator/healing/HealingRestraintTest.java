@@ -36,7 +36,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The faults, limits and commands under which healing must move nothing. */
 @Tag("slow")
@@ -76,6 +75,64 @@ class HealingRestraintTest {
         scenario.assertNothingMoves(STOP_DELAY.minusSeconds(1));
         assertThat(scenario.listWaitReasons()).containsExactly(HealingWait.ANNOUNCED_STOP);
         scenario.awaitState(spare, NodeState.NORMAL);
+    }
+
+    @Test
+    void announcedStopOutlastsARestartOfAllOtherNodes() {
+        HealingScenario scenario = new HealingScenario(3);
+        scenario.addSpare(0);
+        scenario.ownerA.stopGracefully();
+        scenario.cluster.runFor(Duration.ofSeconds(2));
+        List<SimulatedNode> others = scenario.cluster.getNodes().getRunningMembers();
+        others.forEach(SimulatedNode::crash);
+        others.forEach(SimulatedNode::start);
+        scenario.cluster.runUntil("all have started", () -> others.stream().allMatch(SimulatedNode::isMember));
+
+        scenario.assertNothingMoves(STOP_DELAY.minusSeconds(10));
+
+        assertThat(scenario.listWaitReasons()).containsExactly(HealingWait.ANNOUNCED_STOP);
+    }
+
+    @Test
+    void twoDeathsSuspendHealingForTwelveDelays() {
+        HealingScenario scenario = new HealingScenario(6);
+        List<SimulatedNode> spares = List.of(scenario.addSpare(0), scenario.addSpare(1));
+        scenario.ownerA.retire();
+        scenario.cluster
+                .getNode(scenario.ownerB.getName().equals("b1") ? "b2" : "b1")
+                .retire();
+
+        scenario.assertNothingMoves(DELAY.multipliedBy(12));
+
+        spares.forEach(spare -> scenario.awaitState(spare, NodeState.NORMAL));
+        scenario.verifyFinalState();
+    }
+
+    @Test
+    void twoDeathsInOneGroupAreNeverHealed() {
+        HealingScenario scenario = new HealingScenario(6);
+        scenario.addSpare(0);
+        scenario.addSpare(1);
+        scenario.ownerA.retire();
+        scenario.ownerB.retire();
+
+        scenario.assertNothingMoves(DELAY.multipliedBy(20));
+    }
+
+    @Test
+    void witnessThatDiesBeforeItIsMergedIsNotRemoved() {
+        HealingScenario scenario = new HealingScenario(3);
+        SimulatedNode spare = scenario.addSpare(0);
+        scenario.addSpare(1);
+        NetworkRule transferBlock = scenario.blockTransfers(spare);
+        scenario.ownerA.retire();
+        scenario.awaitClaim();
+        scenario.cluster.partition(scenario.ownerB.getName());
+        transferBlock.remove();
+
+        scenario.assertNothingMoves(DELAY.multipliedBy(20));
+
+        scenario.verifyFinalState();
     }
 
     @Test
@@ -218,9 +275,6 @@ class HealingRestraintTest {
 
     /** The spare takes the tokens of a joiner, and so must receive their ranges from the rack's other node. */
     @Test
-    @ExpectedToFail(
-            value = "A rebuild counts against the concurrency limit although it waits for the dead node",
-            withExceptions = AssertionError.class)
     void concurrencyLimitAdmitsTheNodeThatARebuildWaitsFor() {
         HealingScenario scenario = new HealingScenario(
                 3, TokenScheme.GROUPED, new HealingSettings(DELAY, STOP_DELAY, REMOVAL_DELAY, 1, 3));

@@ -16,11 +16,14 @@ import dev.tessaline.core.healing.HealingWait;
 import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.node.context.NodeMessages;
+import dev.tessaline.core.node.identity.ProcessRank;
 import dev.tessaline.core.node.status.ConfirmationOutcome;
 import dev.tessaline.core.node.status.ProblemFinder;
+import dev.tessaline.core.ownership.OwnershipScenario;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ownership.message.OwnershipRpc;
+import dev.tessaline.core.ownership.message.RangeRequest;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.NodeTokens;
@@ -31,6 +34,7 @@ import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,10 +45,13 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A spare replaces a node, which may return at any step. */
 @Tag("slow")
 class SpareReplacementTest {
+    private static final int COMPARE_RANKS_TYPE = 9;
+
     enum Step {
         ANNOUNCED,
         EXCLUDED,
@@ -256,6 +263,131 @@ class SpareReplacementTest {
     }
 
     @Test
+    void witnessThatDiesBeforeItAcceptsTheEntryOfTheSpareIsHealed() {
+        HealingScenario scenario = new HealingScenario(3);
+        SimulatedNode secondSpare = scenario.addSpare(1);
+
+        killWitnessOfFinishedTakeover(scenario);
+
+        scenario.awaitState(secondSpare, NodeState.NORMAL);
+        scenario.verifyFinalState();
+    }
+
+    @Test
+    void deadWitnessIsNotRemovedOnceTheOtherWitnessIsDownToo() {
+        HealingScenario scenario = new HealingScenario(3);
+        SimulatedNode secondSpare = scenario.addSpare(1);
+        killWitnessOfFinishedTakeover(scenario);
+        scenario.cluster.runUntil("the exclusion", () -> getState(secondSpare, scenario.ownerB) == NodeState.OUT);
+
+        scenario.ownerC.crash();
+        scenario.cluster.runFor(DELAY.multipliedBy(4));
+
+        assertThat(getState(secondSpare, scenario.ownerB)).isEqualTo(NodeState.OUT);
+    }
+
+    private static void killWitnessOfFinishedTakeover(HealingScenario scenario) {
+        SimulatedNode spare = scenario.addSpare(0);
+        scenario.ownerA.retire();
+        scenario.cluster
+                .getNetwork()
+                .drop(OwnershipScenario.matchRequests(spare, RangeRequest.Kind.RECORD_ENTRY)
+                        .and(packet -> packet.involvesHost(scenario.ownerB.getHost())));
+        scenario.cluster.runUntil(
+                "the spare has merged all ranges",
+                () -> spare.getStates()
+                        .findRanges(state -> state.role() != Role.OWNER)
+                        .isEmpty());
+        assertThat(spare.getState(TOKEN).voting()).isFalse();
+
+        scenario.ownerB.retire();
+    }
+
+    @Test
+    void deadNodeIsHealedWhileAnotherRackFillsAVacancy() {
+        HealingScenario scenario = new HealingScenario(7);
+        SimulatedNode spare = scenario.addSpare(1);
+        SimulatedNode mover = scenario.cluster.getNode("a3");
+        NodeTokens tokens = mover.getMember().tokens();
+        scenario.cluster.leave("a2");
+        scenario.cluster.runUntil(
+                "a3 moves into the vacancy", () -> !mover.getMember().tokens().equals(tokens));
+        scenario.blockTransfers(mover);
+        scenario.cluster.runFor(Duration.ofSeconds(10));
+        RangeSet formerRanges = mover.getStates()
+                .findRanges(ReplicaState::voting)
+                .subtract(mover.getView().getTokenMap().getTargetRanges(mover.getId()));
+        SimulatedNode dead = scenario.cluster.getNodes().getActiveNodes(1).stream()
+                .filter(node -> formerRanges.intersects(node.getStates().findRanges(ReplicaState::voting)))
+                .findFirst()
+                .orElseThrow();
+
+        dead.retire();
+
+        scenario.cluster.runUntil("the exclusion", () -> getState(spare, dead) == NodeState.OUT);
+        scenario.verifyFinalState();
+    }
+
+    @Test
+    void nodeThatHasBecomeASpareIsNoVoterForReadiness() {
+        HealingScenario scenario = new HealingScenario(3);
+        SimulatedNode spare = scenario.addSpare(0);
+        NetworkRule partition = scenario.cluster.partition(scenario.ownerA.getName());
+        scenario.awaitState(spare, NodeState.NORMAL);
+        partition.remove();
+        scenario.awaitState(scenario.ownerA, NodeState.SPARE);
+
+        spare.crash();
+        scenario.ownerB.crash();
+        scenario.cluster.runFor(Duration.ofSeconds(15));
+
+        assertThat(scenario.ownerC.getNode().getReadiness().findProblem())
+                .hasValueSatisfying(problem -> assertThat(problem).contains("no quorum"));
+    }
+
+    @Test
+    void partlyRebuiltSpareRanksAsPartialAgainstAClone() {
+        HealingScenario scenario = new HealingScenario(3);
+        SimulatedNode witness = scenario.cluster.join("c2");
+        scenario.cluster.awaitSettled();
+        SimulatedNode successor = scenario.addSpare(0);
+        SimulatedNode spare = scenario.ownerA;
+        NetworkRule absence = scenario.cluster.partition(spare.getName());
+        scenario.awaitState(successor, NodeState.NORMAL);
+        absence.remove();
+        scenario.awaitState(spare, NodeState.SPARE);
+        scenario.cluster
+                .getNetwork()
+                .drop(packet -> packet.lane() == Lane.BULK
+                        && packet.involvesHost(spare.getHost())
+                        && packet.involvesHost(witness.getHost()));
+        successor.retire();
+        scenario.cluster.runUntil(
+                "the spare votes on a part",
+                () -> !spare.getStates().findRanges(ReplicaState::voting).isEmpty());
+        Member member = spare.getMember();
+        byte[] expectedRank = new ProcessRank(
+                        ProcessRank.Authority.PARTIAL_OWNER, member.generation(), member.processId(), member.address())
+                .toBytes();
+        List<byte[]> sentRanks = new ArrayList<>();
+        scenario.cluster.getNetwork().addSendListener(packet -> {
+            if (packet.source().equals(spare.getHost()) && packet.requestType() == COMPARE_RANKS_TYPE) {
+                sentRanks.add(packet.payload());
+            }
+        });
+        SimulatedNode clone =
+                scenario.cluster.getNodes().addClone(spare, spare.getDisk().getImage());
+        NetworkRule partition = scenario.cluster.partition(spare.getName());
+        clone.start();
+        scenario.cluster.runUntil("the clone has started", clone::isMember);
+
+        partition.remove();
+
+        scenario.cluster.runUntil("the spare sends its rank", () -> !sentRanks.isEmpty());
+        assertThat(sentRanks.getFirst()).containsSequence(expectedRank);
+    }
+
+    @Test
     void nodeThatDiesAgainDuringItsHandoffIsRebuilt() {
         HealingScenario scenario = new HealingScenario(3);
         SimulatedNode spare = scenario.addSpare(0);
@@ -286,6 +418,22 @@ class SpareReplacementTest {
 
         assertThat(secondSpare.getStates().findRanges(ReplicaState::voting)).isEqualTo(expectedRanges);
         scenario.verifyFinalState();
+    }
+
+    /** The ids decide which of the spares wins the tokens, so they differ with the count. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 6, 9})
+    void secondSpareReplacesOneThatDiesDuringItsAnnouncement(int founderCount) {
+        HealingScenario scenario = new HealingScenario(founderCount);
+        SimulatedNode spare = scenario.addSpare(0);
+        scenario.ownerA.retire();
+        scenario.cluster.runUntil("the announcement", () -> getState(scenario.ownerC, spare) == NodeState.JOINING);
+        spare.retire();
+        SimulatedNode secondSpare = scenario.addSpare(0);
+
+        scenario.awaitState(secondSpare, NodeState.NORMAL);
+
+        scenario.assertKeysAreReadable();
     }
 
     /** The ids of the spares decide which of them wins the tokens before the exclusion, so they differ with the count. */

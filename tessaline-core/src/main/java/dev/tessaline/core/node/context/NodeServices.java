@@ -15,6 +15,7 @@ import dev.tessaline.core.node.identity.RecordOrigin;
 import dev.tessaline.core.ownership.OwnershipService;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ownership.persistence.StartMode;
+import dev.tessaline.core.ownership.state.RollbackEvidence;
 import dev.tessaline.core.proxy.ProxyService;
 import dev.tessaline.core.readiness.LoadSampler;
 import dev.tessaline.core.readiness.Readiness;
@@ -172,6 +173,7 @@ public final class NodeServices {
                         peers,
                         context.metadata()),
                 publishedRanges,
+                ownership::findOpeningRanges,
                 health);
         proxies = new ProxyService(environment, context.rpc(), context.localProcess(), membership);
         health.addOptionalMeasure(
@@ -198,7 +200,8 @@ public final class NodeServices {
     }
 
     /** Starts the components, and runs {@code onDurable} once the consequences of {@code mode} are on disk. */
-    public void start(Member local, StartMode mode, boolean relocated, Runnable onDurable) {
+    public void start(
+            Member local, StartMode mode, boolean relocated, RollbackEvidence rollbackEvidence, Runnable onDurable) {
         membership.start(local, seedSource);
         clusterTime.start();
         repair.start(keyReader);
@@ -209,6 +212,7 @@ public final class NodeServices {
                 disk.salvagedRanges(),
                 disk.lostRanges(),
                 clusterTime.getBootClockCheck(),
+                rollbackEvidence,
                 () -> repair.persistBounds(onDurable));
         peerStatus.start();
         readiness.start(local);

@@ -11,6 +11,7 @@ import dev.tessaline.core.wire.WireReader;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * The highest progress seen from each peer, with which that peer can later detect an old disk. Every event loop
@@ -22,6 +23,10 @@ public final class PeerProgressTable {
 
     private final MetadataStore metadata;
     private final Map<NodeId, Progress> progressByNode = new ConcurrentHashMap<>();
+
+    /** What a later generation has replaced in {@link #progressByNode} since this process started. */
+    private final Map<NodeId, Progress> replacedProgressByNode = new ConcurrentHashMap<>();
+
     private Map<NodeId, Progress> persistedProgress = Map.of();
 
     public PeerProgressTable(MetadataStore metadata) {
@@ -41,12 +46,24 @@ public final class PeerProgressTable {
         Progress progress = new Progress(stamp.generation(), stamp.durablePosition());
         // A process that is still checking its disk has generation 0.
         if (stamp.generation() > 0 && progress.isAheadOf(getProgress(stamp.nodeId()))) {
-            progressByNode.merge(stamp.nodeId(), progress, Progress::max);
+            progressByNode.merge(stamp.nodeId(), progress, (known, _) -> {
+                if (known.generation() < progress.generation()) {
+                    replacedProgressByNode.put(stamp.nodeId(), known);
+                }
+                return known.max(progress);
+            });
         }
     }
 
     public Progress getProgress(NodeId id) {
         return progressByNode.getOrDefault(id, Progress.NONE);
+    }
+
+    /** Returns the highest progress that is known of the generations of {@code id} below {@code generation}. */
+    public Progress getProgressBefore(NodeId id, long generation) {
+        return Stream.of(getProgress(id), replacedProgressByNode.getOrDefault(id, Progress.NONE))
+                .filter(progress -> progress.generation() < generation)
+                .reduce(Progress.NONE, Progress::max);
     }
 
     /** Forgets departed members, and writes the table if it has changed. */
@@ -55,6 +72,7 @@ public final class PeerProgressTable {
             Member member = view.getMember(id);
             return member != null && member.state().isDeparted();
         });
+        replacedProgressByNode.keySet().retainAll(progressByNode.keySet());
         if (progressByNode.equals(persistedProgress)) {
             return;
         }

@@ -54,6 +54,7 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
     private final NodeListener listener;
     private final ClusterJoin join;
     private final PredecessorCheck predecessorCheck;
+    private final RollbackCheck rollbackCheck;
     private final NodeReplacement replacement;
     private @Nullable IdentityRecord identity;
     private ProcessRef provedPredecessor = ProcessRef.NONE;
@@ -80,6 +81,7 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
                 identity, context.localProcess().createStamp().durablePosition(), disk, context.getLog());
         this.join = new ClusterJoin(context, listener, this);
         this.predecessorCheck = new PredecessorCheck(context, peerProgress, membership);
+        this.rollbackCheck = new RollbackCheck(context, services, peerProgress, assessment.getProgress());
         this.replacement = new NodeReplacement(context, services, statusSource);
         services.getHealth().addCheck(replacement::findBlockedReplacement);
     }
@@ -276,10 +278,12 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
                                     mode));
             services.getHealth().addMeasure(Measure.STARTED_STALE, () -> mode == StartMode.STALE ? 1 : 0);
             DuplicateResolver duplicates = new DuplicateResolver(context, services, local, this::rejectSettings);
+            rollbackCheck.start(mode);
             services.start(
                     local,
                     mode,
                     relocated,
+                    rollbackCheck,
                     () -> persistIntactIdentity(local, () -> {
                         assessment.disk().acknowledge().run();
                         watchOtherProcesses(duplicates);

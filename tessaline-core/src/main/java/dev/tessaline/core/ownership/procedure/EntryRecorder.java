@@ -39,6 +39,11 @@ final class EntryRecorder implements RangeProcedure {
                 range.setStage(Stage.RECORDED);
             } else if (progress.isFullyRecorded()) {
                 range.getWork().waitFor(MoveKind.RECORD, WaitCause.TAKEOVER, range.target);
+            } else if (range.getRecord().isUnproved()
+                    && range.isOpeningTerm()
+                    && !context.clusterView().isUp(progress.getMissingNode())) {
+                // Healing removes a dead witness only if this copy is known to be complete.
+                range.getWork().waitFor(MoveKind.RECORD, WaitCause.BOTH_WITNESSES, progress.getMissingNode());
             } else {
                 progress.waitForMissingNode(range.getWork(), MoveKind.RECORD);
             }

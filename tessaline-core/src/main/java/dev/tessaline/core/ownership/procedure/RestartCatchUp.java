@@ -15,7 +15,9 @@ import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ownership.status.OwnershipEvent;
 import dev.tessaline.core.ownership.status.WaitCause;
 import dev.tessaline.core.ownership.transfer.SnapshotPuller;
+import dev.tessaline.core.ring.NodeId;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Makes a restarted owner vote again. It merges a snapshot from each witness once both hold its restart entry, which is
@@ -45,6 +47,9 @@ final class RestartCatchUp implements RangeProcedure {
                 locator.sendRecord(range, new RangeRequest.RecordEntry(context.rack(), range.getEntry()));
         if (!allowsOneWitness(range) && !progress.witnesses().isEmpty() && !progress.isFullyRecorded()) {
             work.waitFor(MoveKind.RESTART, WaitCause.BOTH_WITNESSES, progress.getMissingNode());
+        }
+        if (range.getRecord().isUnproved()) {
+            progress.witnesses().forEach(witness -> context.rollbackEvidence().requestAnswer(witness.getNode()));
         }
         if (work.getPulls(MoveKind.RESTART).isEmpty()) {
             startPullsIfRecorded(range, progress);
@@ -99,6 +104,9 @@ final class RestartCatchUp implements RangeProcedure {
             work.resetPulls(MoveKind.RESTART);
             range.dirty = true;
         } else if (!viablePulls.isEmpty() && viablePulls.stream().allMatch(SnapshotPull::isMerged)) {
+            if (range.getRecord().isUnproved() && !awaitRollbackVerdict(range, viablePulls, progress)) {
+                return;
+            }
             boolean bothWitnesses = work.restart == RestartState.FULLY_RECORDED && viablePulls.size() == pulls.size();
             context.events()
                     .recordEvent(
@@ -111,6 +119,37 @@ final class RestartCatchUp implements RangeProcedure {
         } else {
             puller.awaitPulls(range, MoveKind.RESTART);
         }
+    }
+
+    /** Returns whether the range may vote. If this disk was rolled back, a witness that does not vote may lack the same writes. */
+    private boolean awaitRollbackVerdict(LocalRange range, List<SnapshotPull> pulls, RecordProgress progress) {
+        for (SnapshotPull pull : pulls) {
+            NodeId source = pull.source();
+            Optional<Witness> witness = progress.witnesses().stream()
+                    .filter(candidate -> candidate.getNode().equals(source))
+                    .findAny();
+            boolean answered = context.rollbackEvidence().requestAnswer(source);
+            if (answered
+                    && (!context.rollbackEvidence().isRolledBack()
+                            || witness.filter(Witness::voting).isPresent())) {
+                continue;
+            }
+            if (witness.isEmpty() && !progress.missingWitnesses().contains(source)) {
+                // Another node owns the source's range now.
+                range.getWork().resetPulls(MoveKind.RESTART);
+                range.dirty = true;
+            } else {
+                range.getWork()
+                        .waitFor(
+                                MoveKind.RESTART,
+                                answered && witness.isPresent()
+                                        ? WaitCause.ROLLED_BACK_WITNESS
+                                        : WaitCause.BOTH_WITNESSES,
+                                source);
+            }
+            return false;
+        }
+        return true;
     }
 
     private boolean allowsOneWitness(LocalRange range) {

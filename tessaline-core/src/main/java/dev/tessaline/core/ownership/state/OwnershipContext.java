@@ -27,6 +27,7 @@ public record OwnershipContext(
         OwnershipEvents events,
         StoreMonitor store,
         BootClockCheck bootClock,
+        RollbackEvidence rollbackEvidence,
         LocalProcess localProcess,
         ProcessRef process,
         ProcessChain processChain,

@@ -18,6 +18,10 @@ public enum WaitCause {
             true,
             "a witness is missing, and the peer that could serve instead has no proof that its disk is current;"
                     + " restart the witness, or if the peer's disk was not restored or cloned, run confirm-disk for it"),
+    ROLLED_BACK_WITNESS(
+            true,
+            "this node's disk is known to lack writes, and the peer does not vote either; wait for it,"
+                    + " or if both disks were restored, run recover --accept-data-loss"),
     VOTING_WITNESS(true, "the peer has not caught up after its restart"),
     CLAIMANT(
             true,
