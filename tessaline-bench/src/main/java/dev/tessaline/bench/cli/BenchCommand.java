@@ -20,6 +20,7 @@ import dev.tessaline.bench.resp.RespSettings;
 import dev.tessaline.bench.scale.ScaleCommand;
 import dev.tessaline.bench.scale.ScalePlotCommand;
 import dev.tessaline.bench.scale.ScaleReportCommand;
+import dev.tessaline.bench.stress.StressCommand;
 import dev.tessaline.core.ring.NodeAddress;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -46,6 +47,7 @@ import picocli.CommandLine.Option;
             CompareCommand.class,
             RatesCommand.class,
             CountersCommand.class,
+            StressCommand.class,
             ColdDataCommand.class,
             CatchUpCommand.class,
             StreamingCommand.class,

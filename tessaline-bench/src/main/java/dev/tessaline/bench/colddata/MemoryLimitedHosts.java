@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Runs each node in a new memory cgroup, whose limit includes the page cache. Close it after the nodes have ended. */
-final class MemoryLimitedHosts implements NodeHosts, Closeable {
+public final class MemoryLimitedHosts implements NodeHosts, Closeable {
     private static final String ENTER_SCRIPT = "echo $$ > \"$0/cgroup.procs\" && exec \"$@\"";
 
     private final NodeHosts hosts;
@@ -19,7 +19,7 @@ final class MemoryLimitedHosts implements NodeHosts, Closeable {
     private final long limitBytes;
     private final List<Path> cgroups = new ArrayList<>();
 
-    MemoryLimitedHosts(NodeHosts hosts, Path parent, long limitBytes) {
+    public MemoryLimitedHosts(NodeHosts hosts, Path parent, long limitBytes) {
         this.hosts = hosts;
         this.parent = parent;
         this.limitBytes = limitBytes;
@@ -31,7 +31,7 @@ final class MemoryLimitedHosts implements NodeHosts, Closeable {
     }
 
     /** Returns this process's memory cgroup, so that the limits of this process also apply to the nodes. */
-    static Path findOwnCgroup() throws IOException {
+    public static Path findOwnCgroup() throws IOException {
         return Files.readAllLines(Path.of("/proc/self/cgroup")).stream()
                 .map(line -> line.split(":", 3))
                 .filter(fields -> fields[1].equals("memory"))

@@ -1,0 +1,81 @@
+package dev.tessaline.bench.stress;
+
+import static dev.tessaline.bench.stress.StressOperation.APPEND;
+import static dev.tessaline.bench.stress.StressOperation.HASH_BLOCK;
+import static dev.tessaline.bench.stress.StressOperation.HGETALL;
+import static dev.tessaline.bench.stress.StressOperation.HSET;
+import static dev.tessaline.bench.stress.StressOperation.MGET;
+import static dev.tessaline.bench.stress.StressOperation.MSET;
+import static dev.tessaline.bench.stress.StressOperation.SET;
+import static dev.tessaline.bench.stress.StressOperation.STRING_BLOCK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.bench.cluster.ClusterSettings;
+import dev.tessaline.bench.cluster.LocalCluster;
+import dev.tessaline.bench.cluster.NodeProcess;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The short form of {@code tessaline bench stress}: no process exits, and every command gets its reply. */
+@Tag("slow")
+class StressIT {
+    /** Each of these has ended a proxy with OutOfMemoryError. */
+    static final List<StressRound> KNOWN_ROUNDS = List.of(
+            new StressRound(true, false, 1, 4000, 20, 16, 200_000, 200, true, List.of(HSET)),
+            new StressRound(true, false, 1, 1000, 1, 16, 200_000, 200, true, List.of(HGETALL, HGETALL, HGETALL, HSET)),
+            new StressRound(true, false, 12, 8, 1, 16, 10, 1, false, List.of(HASH_BLOCK)),
+            new StressRound(true, false, 3900, 3, 2000, 16, 500, 1, false, List.of(MSET)),
+            new StressRound(true, false, 12, 2, 16, 16, 8 << 20, 1, true, List.of(STRING_BLOCK)),
+            new StressRound(true, false, 3900, 1, 20, 4096, 10, 1, true, List.of(MGET)),
+            new StressRound(true, true, 2, 400, 8, 16, 1 << 20, 1, true, List.of(APPEND, APPEND, APPEND, SET)));
+
+    private static LocalCluster cluster;
+    private static NodeProcess proxy;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws Exception {
+        cluster = LocalCluster.start(ClusterSettings.createSmall(directory), 3);
+        proxy = cluster.addProxy("r1");
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @FieldSource("KNOWN_ROUNDS")
+    void knownLoadIsServed(StressRound round) throws Exception {
+        runRound(round, 1000L + KNOWN_ROUNDS.indexOf(round));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void randomLoadIsServed(long seed) throws Exception {
+        runRound(StressRound.drawRound(new SplittableRandom(seed), 500), seed);
+    }
+
+    private static void runRound(StressRound round, long seed) throws Exception {
+        if (!proxy.isRunning()) {
+            proxy.start();
+            proxy.waitUntilReady(LocalCluster.START_TIMEOUT);
+        }
+
+        StressRun.Result result = new StressRun(cluster, round, seed).runLoad(Duration.ofSeconds(1));
+
+        proxy.checkNotCrashed();
+        for (NodeProcess node : cluster.getNodes()) {
+            node.checkNotCrashed();
+        }
+        assertThat(result.failures()).isEmpty();
+    }
+}
