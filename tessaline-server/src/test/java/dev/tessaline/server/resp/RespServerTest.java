@@ -492,8 +492,10 @@ class RespServerTest {
         assertThat(client.runInline(encodeCommand("SET", "a", "x".repeat(100_000))))
                 .isEqualTo("+OK");
         String reads = "GET a\r\n".repeat(10_000);
+        // Refused input is discarded as fast as it arrives, so no amount of it is sure to outlast the stall checks.
+        long endNanos = System.nanoTime() + Duration.ofMinutes(2).toNanos();
         assertThatThrownBy(() -> {
-                    for (int index = 0; index < 10_000; index++) {
+                    while (System.nanoTime() - endNanos < 0) {
                         client.send(reads);
                     }
                 })

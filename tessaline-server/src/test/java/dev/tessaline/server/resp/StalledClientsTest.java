@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clients that hold client buffers while they read nothing, or send only a part of a command. */
 class StalledClientsTest {
@@ -77,7 +76,6 @@ class StalledClientsTest {
 
     @Test
     @Tag("slow")
-    @ExpectedToFail("a refusing connection closes as soon as it has no queued input")
     void refusedPipelineGetsAReplyToACommandThatIsStillInTransit() throws Exception {
         int readCount = 600;
         try (TestServer server = startServer(8 << 20);

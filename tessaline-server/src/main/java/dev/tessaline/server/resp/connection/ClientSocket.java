@@ -16,6 +16,7 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +32,9 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter implements 
     private static final long BACKLOG_READ_NANOS = Duration.ofMillis(300).toNanos();
 
     private static final Duration MAX_LINGER_DURATION = Duration.ofSeconds(5);
+
+    /** A pipeline that is being refused has ended if no input arrives for this long. */
+    private static final Duration QUIET_DURATION = Duration.ofMillis(500);
 
     /** The kernel sends this much at once, without waiting for the client. */
     private static final int MAX_IMMEDIATE_OUTPUT_BYTES = 4 << 10;
@@ -59,6 +63,10 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter implements 
     private long burstStartNanos;
 
     private long burstEndNanos;
+    /** A client that repeats refused commands must get a new connection, so its input is awaited only until then. */
+    private OptionalLong refusalEndNanos = OptionalLong.empty();
+
+    private boolean quietCheckScheduled;
     private boolean awaitingFirstReply;
     private boolean autoRead = true;
     private boolean closing;
@@ -124,7 +132,7 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter implements 
             probe.recordOutput(nowNanos);
         }
         updateAutoRead();
-        if ((closing || connection.isRefusingInput())
+        if ((closing || hasRefusedInputEnded(nowNanos))
                 && !outputEnded
                 && !reader.hasInput()
                 && connection.hasWrittenAllReplies()) {
@@ -139,6 +147,28 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter implements 
                 }
             });
         }
+    }
+
+    /** Returns whether the connection refuses its input, and has waited long enough for the rest of the pipeline. */
+    private boolean hasRefusedInputEnded(long nowNanos) {
+        if (!connection.isRefusingInput() || reader.hasInput() || !connection.hasWrittenAllReplies()) {
+            return false;
+        }
+        if (refusalEndNanos.isEmpty()) {
+            refusalEndNanos = OptionalLong.of(nowNanos + MAX_LINGER_DURATION.toNanos());
+        }
+        if (nowNanos - refusalEndNanos.getAsLong() >= 0
+                || (!reader.isAwaitingClient() && nowNanos - lastInputNanos >= QUIET_DURATION.toNanos())) {
+            return true;
+        }
+        if (!quietCheckScheduled) {
+            quietCheckScheduled = true;
+            connection.getLoop().schedule(QUIET_DURATION, () -> {
+                quietCheckScheduled = false;
+                task.runSoon();
+            });
+        }
+        return false;
     }
 
     /** The kernel answers input on a closed socket with a reset, and discards the replies that it has not sent yet. */
