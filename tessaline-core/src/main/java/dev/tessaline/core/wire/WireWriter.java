@@ -18,6 +18,8 @@ public final class WireWriter {
     /** Room for the fields that follow a large value, which would otherwise double the array again. */
     private static final int GROWTH_MARGIN_BYTES = 64;
 
+    private static final int MAX_DOUBLED_BYTES = 1 << 20;
+
     private final int minExternalBytes;
     private byte[] buffer;
     private int size;
@@ -171,7 +173,9 @@ public final class WireWriter {
 
     private void reserve(int byteCount) {
         if (buffer.length - size < byteCount) {
-            buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, size + byteCount + GROWTH_MARGIN_BYTES));
+            // A few bytes after a value of the maximum size must not double the array.
+            int stepBytes = Math.min(buffer.length, Math.max(MAX_DOUBLED_BYTES, buffer.length / 4));
+            buffer = Arrays.copyOf(buffer, Math.max(buffer.length + stepBytes, size + byteCount + GROWTH_MARGIN_BYTES));
         }
     }
 }

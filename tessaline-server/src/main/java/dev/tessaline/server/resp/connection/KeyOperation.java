@@ -5,6 +5,7 @@ import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.core.update.Transaction;
 import dev.tessaline.server.resp.connection.KeyCommand.Effect;
 import dev.tessaline.server.resp.connection.PendingCommand.Progress;
 import dev.tessaline.server.resp.limits.UpdateLimiter;
@@ -28,6 +29,9 @@ public abstract sealed class KeyOperation extends KeyRequest permits SingleKeyCo
     /** The length of the largest value for which memory is reserved. */
     int readBytes;
 
+    /** How many arrays of that length the operation holds at once while it runs. */
+    private int valueCopyCount = 1;
+
     private Effect effect;
     private ReplyFormat replyFormat;
     private @Nullable ServiceCall<?> serviceCall;
@@ -38,6 +42,9 @@ public abstract sealed class KeyOperation extends KeyRequest permits SingleKeyCo
 
     /** The part of {@code costBytes} that was added after the start. */
     private int grownBytes;
+
+    /** The memory that the running operation awaits; see {@link BufferBudget.Account#changeClaim}. */
+    private int claimedBytes;
 
     private UpdateLimiter.@Nullable Permit updatePermit;
 
@@ -73,6 +80,10 @@ public abstract sealed class KeyOperation extends KeyRequest permits SingleKeyCo
                     "the read '%s' has prepared an operation of kind %s".formatted(definition.name(), getKind()));
         }
         effect = getKind() == Kind.SET_NEWER ? Effect.IDEMPOTENT_WRITE : definition.effect();
+        if (getKind() == Kind.UPDATE) {
+            // The present value, the new one, and the encoded results of a block.
+            valueCopyCount = getUpdate() instanceof Transaction ? 3 : 2;
+        }
     }
 
     final Effect getEffect() {
@@ -176,6 +187,7 @@ public abstract sealed class KeyOperation extends KeyRequest permits SingleKeyCo
     private void finish(boolean keyExisted, @Nullable RequestException failure) {
         CommandAdmission admission = connection.getAdmission();
         long keyWaitNanos = getBatchStartNanos() == 0 ? 0 : Math.max(0, getBatchStartNanos() - startNanos);
+        setClaimedBytes(0);
         if (grownBytes > 0) {
             admission.getShare().releaseGrowth(grownBytes);
             grownBytes = 0;
@@ -240,7 +252,10 @@ public abstract sealed class KeyOperation extends KeyRequest permits SingleKeyCo
             return false;
         }
         CommandAdmission admission = connection.getAdmission();
-        if (!tryReserveValue(valueBytes, Priority.RUNNING)) {
+        boolean reserved = tryReserveValue(valueBytes, Priority.RUNNING);
+        // Any other read waits for the earlier commands of its connection.
+        setClaimedBytes(!reserved && (isWrite() || isOldest()) ? getGrowthBytes(valueBytes) : 0);
+        if (!reserved) {
             admission.getShare().recordMemoryShortage();
             return false;
         }
@@ -248,6 +263,13 @@ public abstract sealed class KeyOperation extends KeyRequest permits SingleKeyCo
         grownBytes += Math.max(0, newCostBytes - costBytes);
         costBytes = Math.max(costBytes, newCostBytes);
         return newCostBytes > 0;
+    }
+
+    private void setClaimedBytes(int byteCount) {
+        if (byteCount != claimedBytes) {
+            connection.getAccount().changeClaim(claimedBytes, byteCount);
+            claimedBytes = byteCount;
+        }
     }
 
     /** The oldest command of a connection gets room for a small value even from a full budget. */
@@ -265,17 +287,36 @@ public abstract sealed class KeyOperation extends KeyRequest permits SingleKeyCo
                                 > account.getMaxBytes() / WRITE_PRIORITY_DIVISOR);
         if (oldest && valueBytes <= RecordBuffer.MAX_REUSED_VALUE_BYTES) {
             setReadBytes(valueBytes);
-        } else if (account.tryReserve(
-                HeapPages.getGrowthBytes(readBytes, valueBytes), urgent ? priorityIfOldest : Priority.PIPELINED)) {
+        } else if (account.tryReserve(getGrowthBytes(valueBytes), urgent ? priorityIfOldest : Priority.PIPELINED)) {
             readBytes = valueBytes;
         }
         return readBytes == valueBytes;
     }
 
+    /** Keeps the memory of one value, once the operation has finished for good. */
+    final void releaseValueCopies() {
+        if (valueCopyCount > 1) {
+            int oldBytes = getHeapBytes(readBytes);
+            valueCopyCount = 1;
+            connection.getAccount().resize(oldBytes, getHeapBytes(readBytes));
+        }
+    }
+
+    private int getGrowthBytes(int valueBytes) {
+        return Math.max(0, getHeapBytes(valueBytes) - getHeapBytes(readBytes));
+    }
+
+    /** The window bounds the copies of small values. */
+    private int getHeapBytes(int valueBytes) {
+        return valueBytes <= RecordBuffer.MAX_REUSED_VALUE_BYTES
+                ? valueBytes
+                : valueCopyCount * HeapPages.getPaddedBytes(valueBytes);
+    }
+
     /** Changes the reservation, even beyond the budget. */
     final void setReadBytes(int byteCount) {
         if (byteCount != readBytes) {
-            connection.getAccount().resize(HeapPages.getPaddedBytes(readBytes), HeapPages.getPaddedBytes(byteCount));
+            connection.getAccount().resize(getHeapBytes(readBytes), getHeapBytes(byteCount));
             readBytes = byteCount;
         }
     }

@@ -257,6 +257,7 @@ public final class SingleKeyCommand extends KeyOperation implements UnansweredCo
     /** A result is counted even beyond the budget. The coordinator has reserved it, unless it shares its array with another. */
     private void completeUnrepeatable(boolean keyExisted) {
         if (getKind() == Kind.UPDATE) {
+            releaseValueCopies();
             connection.getSession().valueSizes.recordValue(Math.max(knownValueBytes, getUpdatedValueBytes()));
             byte[] results = getUpdateResult().value();
             if (results != null && getUpdate() instanceof Transaction) {

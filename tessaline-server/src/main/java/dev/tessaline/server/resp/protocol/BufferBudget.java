@@ -52,6 +52,9 @@ public final class BufferBudget {
     /** The part of {@code mainPoolBytes} that the accounts in the wait queue hold. */
     private final AtomicLong waiterBytes = new AtomicLong();
 
+    /** What running operations await. New commands leave that much free. */
+    private final AtomicLong claimedBytes = new AtomicLong();
+
     private final AtomicLong readAheadBytes = new AtomicLong();
     private final AtomicLong queueAdvanceCount = new AtomicLong();
     private final SequencedSet<Account> waiters = new LinkedHashSet<>();
@@ -105,7 +108,12 @@ public final class BufferBudget {
     private synchronized void setWaiting(Account account, boolean waiting) {
         if (waiting) {
             waiters.add(account);
-            if (account.mainBytes > 0) {
+            // A surplus in mainBytes is about to be returned.
+            if (account.mainBytes == 0 || account.usedBytes <= freeBytes) {
+                account.exceededBudget = false;
+            } else if (account.exceededBudget) {
+                waitersWithArguments.addFirst(account);
+            } else {
                 waitersWithArguments.add(account);
             }
         } else {
@@ -158,6 +166,12 @@ public final class BufferBudget {
         /** Positive while the account is in the wait queue. */
         private volatile long missingBytes;
 
+        /** The part of {@code claimedBytes} that the operations of this account await. */
+        private long ownClaimedBytes;
+
+        /** Whether the present command has exceeded the budget. It must finish before another may, or all would in turn. */
+        private boolean exceededBudget;
+
         private boolean closed;
 
         private Account(Runnable onRoom) {
@@ -198,6 +212,15 @@ public final class BufferBudget {
                 cancelWait();
             }
             return true;
+        }
+
+        /** Changes what a running operation awaits. It has a deadline, so it must get freed memory before new commands do. */
+        public void changeClaim(int oldByteCount, int newByteCount) {
+            ownClaimedBytes += newByteCount - oldByteCount;
+            claimedBytes.addAndGet(newByteCount - oldByteCount);
+            if (newByteCount < oldByteCount) {
+                notifyFirstWaiter();
+            }
         }
 
         /** Counts memory that is already allocated, even beyond the budget. */
@@ -245,6 +268,7 @@ public final class BufferBudget {
             }
             if (mainSurplusBytes > 0) {
                 addMainBytes(-mainSurplusBytes);
+                exceededBudget &= mainBytes > 0;
                 notifyFirstWaiter();
             }
         }
@@ -287,6 +311,7 @@ public final class BufferBudget {
             }
             if (priority == Priority.OLDEST && equals(findDeadlockedWaiter())) {
                 addMainBytes(byteCount);
+                exceededBudget = true;
                 queueAdvanceCount.incrementAndGet();
                 return true;
             }
@@ -298,11 +323,12 @@ public final class BufferBudget {
             long maxOtherBytes = priority == Priority.PIPELINED
                     ? maxBytes - ownBytes - Math.min(HEADROOM_FACTOR * ownBytes, 3 * maxBytes / 8)
                     : Math.max(maxBytes / 8, maxBytes - ownBytes - Math.min(ownBytes, maxBytes / 8));
-            boolean acquired = tryAdd(mainPoolBytes, byteCount, maxOtherBytes + mainBytes);
-            if (acquired) {
+            long otherClaimedBytes = priority == Priority.RUNNING ? 0 : claimedBytes.get() - ownClaimedBytes;
+            if (tryAdd(mainPoolBytes, byteCount, maxOtherBytes + mainBytes - otherClaimedBytes)) {
                 recordMainBytes(byteCount);
+                return true;
             }
-            return acquired;
+            return otherClaimedBytes > 0 && tryBypassQueue(byteCount, ownBytes);
         }
 
         /** The pool shrinks by what a padded or deadlocked command holds beyond the budget. */

@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BufferBudgetTest {
     private static final long MAX_BYTES = 64 << 20;
@@ -20,9 +20,6 @@ class BufferBudgetTest {
     private final BufferBudget budget = new BufferBudget(MAX_BYTES, 10_000);
 
     @Test
-    @ExpectedToFail(
-            value = "A running read polls for memory, so a queued command takes what is freed",
-            withExceptions = AssertionError.class)
     void runningReadGetsFreedMemoryBeforeALaterCommand() {
         int valueBytes = 8 << 20;
         var smallBudget = new BufferBudget(valueBytes * 3 / 2, 100);
@@ -35,11 +32,37 @@ class BufferBudgetTest {
             throw new IllegalStateException("the budget must have room for only one value");
         }
 
+        running.changeClaim(0, valueBytes);
         holder.release(valueBytes);
         var _ = later.tryReserve(valueBytes, BufferBudget.Priority.OLDEST);
 
         assertThat(running.tryReserve(valueBytes, BufferBudget.Priority.RUNNING))
                 .isTrue();
+    }
+
+    /** Each command holds a part of its arguments, and waits twice: for the rest of them, and for its reply. */
+    @Test
+    void commandThatHasExceededTheBudgetFinishesBeforeAnotherMay() {
+        var smallBudget = new BufferBudget(1 << 20, 1000);
+        List<Account> accounts = Stream.generate(() -> smallBudget.openAccount(() -> {}))
+                .limit(100)
+                .toList();
+        accounts.forEach(account -> account.reserve(16_000));
+        accounts.forEach(account -> account.tryReserve(100_000, Priority.OLDEST));
+
+        for (int round = 0; round < 3; round++) {
+            accounts.stream()
+                    .filter(account -> account.getUsedBytes() < 200_000)
+                    .forEach(account -> {
+                        if (account.tryReserve(100_000, Priority.OLDEST) && account.getUsedBytes() < 200_000) {
+                            var _ = account.tryReserve(100_000, Priority.OLDEST);
+                        }
+                    });
+        }
+
+        assertThat(accounts)
+                .filteredOn(account -> account.getUsedBytes() > 16_000)
+                .hasSize(1);
     }
 
     @Test
