@@ -53,7 +53,7 @@ final class DeathsScenario {
                     "served while %s dies (%d of %d)".formatted(victim, number, DEATH_COUNT),
                     audit.cluster.getNodesExcept(List.of(victim)),
                     () -> runDeath(victim, silent),
-                    call -> call.isSuccessful() || isLostWithHome(call) || isReadBeforeLostWrite(call));
+                    call -> call.isSuccessful() || isLostWithHome(call));
         }
     }
 
@@ -63,16 +63,6 @@ final class DeathsScenario {
                 && call.result().equals("UNCERTAIN")
                 && call.startMicros() < deathEndMicros + MAX_TICKET_AGE_MICROS
                 && call.endMicros() > deathStartMicros;
-    }
-
-    private boolean isReadBeforeLostWrite(Call call) {
-        return call.isRead()
-                && call.result().equals("NOQUORUM")
-                && audit.recording.getCalls().stream()
-                        .filter(other -> other.pipelineId() == call.pipelineId()
-                                && other.access().key().equals(call.access().key()))
-                        .dropWhile(other -> !other.equals(call))
-                        .anyMatch(this::isLostWithHome);
     }
 
     /** A {@code silent} machine neither closes nor refuses connections, as after a loss of power. */

@@ -6,7 +6,8 @@ import java.util.stream.Collectors;
 
 /**
  * Recognizes the errors that docs/conditional-writes.md allows without a fault: a conditional write loses a race, and a
- * blind write erases the history that would show its outcome. A read of its batch may fail with it.
+ * blind write erases the history that would show its outcome. A read of its batch may fail with it, if the read's pipeline
+ * also writes the key.
  */
 final class LostRaces {
     /** An error that takes longer is a timeout. It is the default time for queries. */
@@ -29,6 +30,8 @@ final class LostRaces {
         }
         return call.result().equals("NOQUORUM")
                 && getDurationMicros(call) < MAX_DURATION_MICROS
+                && listOverlappingCalls(call).stream()
+                        .anyMatch(other -> other.pipelineId() == call.pipelineId() && !other.isRead())
                 && listOverlappingCalls(call).stream()
                         .anyMatch(other -> other.node().equals(call.node()) && isLostWrite(other));
     }

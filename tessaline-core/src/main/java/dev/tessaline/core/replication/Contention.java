@@ -139,6 +139,16 @@ final class Contention {
                 MAX_OVERTAKING_LEAD_MICROS, 2 * Math.max(overtakingLeadMicros, (nowNanos - prepareStartNanos) / 1000));
     }
 
+    /** Returns the longest time by which a ballot leads cluster time at present, unless the key's floor is ahead. */
+    long getUsualLeadMicros() {
+        return 2 * statistics.getLeadStepMicros();
+    }
+
+    /** Like {@link #getUsualLeadMicros}, however slow the prepares of any coordinator are. */
+    long getMaxLeadMicros() {
+        return 2 * MAX_LEAD_STEP_FACTOR * statistics.minLeadStepMicros;
+    }
+
     boolean hasLost() {
         return lossCount > 0;
     }

@@ -206,6 +206,10 @@ final class Evaluation {
         baseSettled = true;
     }
 
+    boolean isOverwritten() {
+        return overwritten;
+    }
+
     boolean isSettlement() {
         return settlement;
     }

@@ -145,7 +145,13 @@ final class ForwardServer {
         if (earlier != null) {
             if (earlier.requests != null) {
                 earlier.requests.extendLease(requests);
-                reply.accept(batch.createResults(new byte[0]));
+                // This answer extends the lease, which a node without a quorum must not do.
+                if (earlier.requests.hasAccept()) {
+                    reply.accept(batch.createResults(new byte[0]));
+                }
+                // The next copy could come too late for the results to arrive.
+                earlier.requests.returnIfLeaseEnds(environment.clock().getTimeNanos()
+                        + context.settings().requestTimeout().toNanos() / Forwarder.RESEND_DELAY_DIVISOR);
             } else if (earlier.results != null) {
                 reply.accept(earlier.results);
             }

@@ -59,6 +59,7 @@ final class ForwardedRequests {
     private final int sizeBytes;
     private Consumer<byte[]> onFinished = _ -> {};
     private int unfinishedCount;
+    private boolean answered;
     private long reservedBytes;
     private int resultBytes;
     private int firstReturnedIndex = Integer.MAX_VALUE;
@@ -106,6 +107,24 @@ final class ForwardedRequests {
         }
     }
 
+    /** Returns whether an accept has been sent for any request, which shows that this node has reached a quorum. */
+    boolean hasAccept() {
+        return requests.stream().anyMatch(request -> request.accepted);
+    }
+
+    /**
+     * Answers at once if the lease ends by {@code timeNanos}, and no unfinished request may take effect. Those requests stay in
+     * their queue, but no longer run, so the sender can run them.
+     */
+    void returnIfLeaseEnds(long timeNanos) {
+        List<Request> remaining = requests.subList(requests.size() - unfinishedCount, requests.size());
+        if (timeNanos - leaseEnd.monotonicNanos() >= 0
+                && remaining.stream().noneMatch(request -> request.finished || request.accepted)) {
+            remaining.getFirst().returnToSender();
+            sendOutcomes();
+        }
+    }
+
     private boolean tryReserve(int bytes) {
         if (context.reservedBytes + bytes > MAX_RESERVED_BYTES) {
             return false;
@@ -120,6 +139,13 @@ final class ForwardedRequests {
             return;
         }
         context.reservedBytes -= reservedBytes;
+        if (!answered) {
+            sendOutcomes();
+        }
+    }
+
+    private void sendOutcomes() {
+        answered = true;
         var writer = new WireWriter();
         requests.forEach(request -> request.writeOutcome(writer));
         onFinished.accept(writer.toByteArray());
@@ -129,10 +155,22 @@ final class ForwardedRequests {
         private final int index;
         private int maxReadBytes = RecordBuffer.MAX_REUSED_VALUE_BYTES;
         private int reservedResultBytes;
+        private boolean accepted;
+        private boolean finished;
         private @Nullable RequestException failure;
 
         Request(int index) {
             this.index = index;
+        }
+
+        @Override
+        public Object getClient() {
+            return ForwardedRequests.this;
+        }
+
+        @Override
+        void recordAccept() {
+            accepted = true;
         }
 
         @Override
@@ -198,6 +236,7 @@ final class ForwardedRequests {
                 return;
             }
             keyExisted = existed;
+            finished = true;
             finishRequest();
         }
 
@@ -208,11 +247,14 @@ final class ForwardedRequests {
             }
             getRecord().setAbsent();
             failure = cause;
+            finished = true;
             finishRequest();
         }
 
         void writeOutcome(WireWriter writer) {
-            if (failure != null) {
+            if (!finished) {
+                context.codec.writeFailure(writer, new RequestException(RequestException.Kind.NOQUORUM));
+            } else if (failure != null) {
                 context.codec.writeFailure(writer, failure);
             } else {
                 context.codec.writeSuccess(writer, this, keyExisted);

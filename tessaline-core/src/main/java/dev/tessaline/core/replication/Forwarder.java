@@ -13,10 +13,15 @@ import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.wire.WireWriter;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +31,12 @@ import org.jspecify.annotations.Nullable;
  * share their proposals. The key's later requests wait, as behind any batch. Confined to one data loop.
  *
  * <p>Once a write has been sent, only its home may run it. The home gives it a version only during a
- * <i>lease</i>, which the sender extends while the home answers, or the key's other requests can still wait for it.
- * When the lease ends, the write is UNCERTAIN, and the
- * key's later requests still have time to run. A batch of reads returns to its coordinator as soon as the home is late.
+ * <i>lease</i>, which the sender extends while the key's other requests can still wait for it. Only conditional writes wait
+ * longer, for a home that is storing the batch. As the lease ends, the home returns the writes that it has not stored.
+ * Otherwise they are UNCERTAIN. Either way the key's other requests still have time to run.
+ *
+ * <p>No read is sent together with a later write of its client, so every read can run again. A batch of reads returns to its
+ * coordinator as soon as the home is late.
  */
 final class Forwarder {
     /** A larger value or request is not forwarded, since only its coordinator has reserved the memory for it. */
@@ -43,7 +51,7 @@ final class Forwarder {
     private static final int REPLY_TIME_DIVISOR = 32;
 
     /** The part of the request timeout after which a write is sent again, and a read returns to its coordinator. */
-    private static final int RESEND_DELAY_DIVISOR = 32;
+    static final int RESEND_DELAY_DIVISOR = 32;
 
     /** The part of the request timeout for which a lease outlasts the last answer of the home at least. */
     private static final int MIN_LEASE_DIVISOR = 4;
@@ -53,6 +61,12 @@ final class Forwarder {
 
     /** The part of its timeout that such a request keeps for its store, in place of the usual one. */
     private static final int MIN_STORE_TIME_DIVISOR = 12;
+
+    /** Exceeds the part of the request timeout that a home reserves for its store and the results. */
+    private static final double MIN_REMAINING_TIME_FRACTION = 0.42;
+
+    /** Each change from reads to writes in a pipeline takes another message. A batch with more of them is not forwarded. */
+    private static final int MAX_SEPARATION_COUNT = 4;
 
     private final RoundTable rounds;
     private final LocalProcess localProcess;
@@ -113,6 +127,11 @@ final class Forwarder {
         if (home == null || operation.batch.hasForwardedSuccessor()) {
             return false;
         }
+        if (operation.findLastWrite() != null
+                && computeMaxLeaseNanos(operation.batch.findFirstUnconditionalRequest())
+                        < timeoutNanos / MIN_LEASE_DIVISOR) {
+            return false;
+        }
         KeyRequest first = operation.batch.getFirst();
         ForwardTicket deadline = home.convertDeadline(first.getDeadlineNanos() - timeoutNanos / REPLY_TIME_DIVISOR);
         if (deadline == null) {
@@ -122,6 +141,9 @@ final class Forwarder {
                 }
             });
             return true;
+        }
+        if (first.next != null && !trySeparateReads(operation.batch)) {
+            return false;
         }
         byte[] requests = encodeRequests(operation.batch);
         if (requests.length == 0) {
@@ -133,9 +155,49 @@ final class Forwarder {
         return true;
     }
 
-    /** A probe must end before the time for queries does. */
+    /** A lease cannot be shortened, so it must also leave the reserved time to a request that arrives next. */
+    private long computeMaxLeaseNanos(@Nullable KeyRequest waiting) {
+        long remainingNanos = waiting == null ? timeoutNanos : waiting.getDeadlineNanos() - rounds.getTimeNanos();
+        return Math.min(remainingNanos, timeoutNanos) - timeoutNanos / RESERVED_TIME_DIVISOR;
+    }
+
+    /**
+     * Postpones each write that follows a read of its client, with the rest of that client and all later writes. If such a
+     * write ended UNCERTAIN, a repetition of the read could see it. Returns false if the batch would need too many messages.
+     */
+    private static boolean trySeparateReads(KeyQueue.Batch batch) {
+        boolean hasUnknownClient = false;
+        for (KeyRequest request = batch.getFirst(); request != null; request = request.next) {
+            hasUnknownClient |= request.getClient() == null;
+        }
+        var separationCounts = new IdentityHashMap<Object, Integer>();
+        Set<Object> readingClients = Collections.newSetFromMap(new IdentityHashMap<>());
+        SequencedSet<KeyRequest> postponed = new LinkedHashSet<>();
+        for (KeyRequest request = batch.getFirst(); request != null; request = request.next) {
+            Object client = hasUnknownClient ? batch : Objects.requireNonNull(request.getClient());
+            if (request.isRead()) {
+                readingClients.add(client);
+            } else if (readingClients.remove(client)) {
+                if (separationCounts.merge(client, 1, Integer::sum) > MAX_SEPARATION_COUNT) {
+                    return false;
+                }
+            } else if (!postponed.isEmpty()) {
+                separationCounts.putIfAbsent(client, 0);
+            }
+            if (separationCounts.containsKey(client)) {
+                postponed.add(request);
+            }
+        }
+        batch.postponeRequests(postponed);
+        return true;
+    }
+
+    /** A probe must end before the time for queries does. A home does not know that this time has been postponed. */
     private HomeSelector.@Nullable Home selectOtherHome(ProposalOperation operation) {
-        if (operation.getQueryDeadlineNanos() - rounds.getTimeNanos() < rounds.getMaxHedgeDelayNanos()) {
+        long nowNanos = rounds.getTimeNanos();
+        if (operation.getQueryDeadlineNanos() - nowNanos < rounds.getMaxHedgeDelayNanos()
+                || operation.batch.getFirst().getDeadlineNanos() - nowNanos
+                        < MIN_REMAINING_TIME_FRACTION * timeoutNanos) {
             return null;
         }
         long token = operation.batch.getKey().getToken();
@@ -238,16 +300,12 @@ final class Forwarder {
             });
         }
 
-        /** A lease cannot be shortened, so it must also leave the reserved time to a request that arrives next. */
+        /** {@code minNanos} may take the reserved time of conditional writes, but not that of other requests. */
         private void extendLease(long minNanos) {
-            long nowNanos = rounds.getTimeNanos();
-            long reservedNanos = timeoutNanos / RESERVED_TIME_DIVISOR;
-            long maxNanos = timeoutNanos - reservedNanos;
-            KeyRequest waiting = operation.batch.findFirstReadOrSuccessor();
-            long leaseNanos = waiting == null
-                    ? maxNanos
-                    : Math.clamp(waiting.getDeadlineNanos() - reservedNanos - nowNanos, minNanos, maxNanos);
-            leaseEndNanos += Math.max(0, nowNanos + leaseNanos - leaseEndNanos);
+            long leaseNanos = Math.max(
+                    computeMaxLeaseNanos(operation.batch.findFirstReadOrSuccessor()),
+                    Math.min(minNanos, computeMaxLeaseNanos(operation.batch.findFirstUnconditionalRequest())));
+            leaseEndNanos += Math.max(0, rounds.getTimeNanos() + leaseNanos - leaseEndNanos);
         }
 
         private void sendWrites() {
@@ -313,17 +371,33 @@ final class Forwarder {
                 return;
             }
             finish();
+            Set<KeyRequest> repeated = new HashSet<>();
+            boolean repeatsReads = false;
+            boolean timedOut = false;
+            KeyRequest lastFinished = operation.batch.getFirst();
             int index = 0;
-            for (KeyRequest request = operation.batch.getFirst(); request != null; request = request.next) {
-                switch (outcomes.get(index++)) {
+            for (KeyRequest request = lastFinished; request != null; request = request.next, index++) {
+                ForwardCodec.Outcome outcome = outcomes.get(index);
+                timedOut |= outcome instanceof ForwardCodec.Failure failure
+                        && failure.cause().getKind().isTimeout();
+                // The later reads run again too, or they could return an earlier value.
+                repeatsReads |= index < finishedCount && request.isRead() && isRefusedByHome(outcome);
+                if (index >= finishedCount || (repeatsReads && request.isRead())) {
+                    repeated.add(request);
+                    continue;
+                }
+                switch (outcome) {
                     case ForwardCodec.Success success -> success.setResult().accept(request);
                     case ForwardCodec.Failure failure -> request.refusal = failure.cause();
                 }
-                if (index == finishedCount) {
-                    operation.batch.postponeRequestsAfter(request);
-                }
+                lastFinished = request;
             }
-            operation.batch.complete();
+            if (timedOut || repeatsReads) {
+                operation.batch.completePartly(repeated);
+            } else {
+                operation.batch.postponeRequestsAfter(lastFinished);
+                operation.batch.complete();
+            }
         }
 
         /** Returns whether the request was not applied, for a reason that need not hold at this coordinator. */

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -190,7 +191,20 @@ final class KeyQueue {
             while (request != null && !request.isRead()) {
                 request = request.next;
             }
-            return request != null ? request : firstSuccessor;
+            return request != null || firstSuccessor == null ? request : postponeDeadlines(firstSuccessor);
+        }
+
+        /** Returns the earliest read, SET or report that is running or waiting, or null. */
+        @Nullable
+        KeyRequest findFirstUnconditionalRequest() {
+            for (KeyRequest head : new @Nullable KeyRequest[] {first, firstSuccessor}) {
+                for (KeyRequest request = head; request != null; request = request.next) {
+                    if (request.getKind() != KeyRequest.Kind.UPDATE && request.getKind() != KeyRequest.Kind.DELETE) {
+                        return postponeDeadlines(request);
+                    }
+                }
+            }
+            return null;
         }
 
         /** Gives the queries of all requests up to {@code waitNanos} more, but leaves {@code storeNanos} before each deadline. */
@@ -237,20 +251,47 @@ final class KeyQueue {
             while (request != null) {
                 KeyRequest next = request.next;
                 request.next = null;
-                request.batchStartNanos = batchStartNanos;
-                RequestException refusal = request.refusal;
-                if (refusal == null) {
-                    request.onSuccess(request.keyExisted);
-                } else {
-                    request.refusal = null;
-                    request.onFailure(refusal);
-                }
+                reportResult(request, batchStartNanos);
                 request = next;
+            }
+        }
+
+        /** Like {@link #complete}, but the wait behind this batch counts, and the {@code repeated} requests join the next one. */
+        void completePartly(Set<KeyRequest> repeated) {
+            long batchStartNanos = startNanos;
+            finishRequests(request -> repeated.contains(request) ? null : () -> reportResult(request, batchStartNanos));
+        }
+
+        private static void reportResult(KeyRequest request, long batchStartNanos) {
+            request.batchStartNanos = batchStartNanos;
+            RequestException refusal = request.refusal;
+            if (refusal == null) {
+                request.onSuccess(request.keyExisted);
+            } else {
+                request.refusal = null;
+                request.onFailure(refusal);
             }
         }
 
         /** Fails the writes after a store was sent, and the reads that a write of their client follows. The others join the next batch. */
         void failAfterStore() {
+            Set<KeyRequest> repeatableReads = findRepeatableReads();
+            refuseRequests(
+                    request -> repeatableReads.contains(request) ? null : request.isRead() ? noQuorum : uncertain);
+        }
+
+        /** Like {@link #complete}, if reads may be without a result. Those that no write of their client follows run again. */
+        void completeAndRepeatReads() {
+            Set<KeyRequest> repeatableReads = findRepeatableReads();
+            if (repeatableReads.stream().allMatch(read -> read.refusal == null)) {
+                complete();
+            } else {
+                repeatableReads.forEach(read -> read.refusal = null);
+                completePartly(repeatableReads);
+            }
+        }
+
+        private Set<KeyRequest> findRepeatableReads() {
             Set<KeyRequest> repeatableReads = new HashSet<>();
             for (KeyRequest request = first; request != null; request = request.next) {
                 if (request.isRead()) {
@@ -261,8 +302,7 @@ final class KeyQueue {
                             read -> client == null || read.getClient() == null || client.equals(read.getClient()));
                 }
             }
-            refuseRequests(
-                    request -> repeatableReads.contains(request) ? null : request.isRead() ? noQuorum : uncertain);
+            return repeatableReads;
         }
 
         /** Fails the requests whose time is up. Nothing was stored, so the others join the next batch. */
@@ -275,6 +315,16 @@ final class KeyQueue {
             for (KeyRequest request = first; request != null; request = request.next) {
                 if (request.isAbandonedWrite(nowNanos)
                         || (request.needsFixedDeadline() && request.isProbingClient(nowNanos))) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
+        /** Returns whether the lease of a running forwarded write has ended. */
+        boolean hasAbandonedForwardedWrite(long nowNanos) {
+            for (KeyRequest request = first; request != null; request = request.next) {
+                if (request.isForwarded() && request.isAbandonedWrite(nowNanos)) {
                     return true;
                 }
             }
@@ -302,6 +352,24 @@ final class KeyQueue {
             firstSuccessor = postponed;
         }
 
+        /** Like {@link #postponeRequestsAfter}, for {@code postponed}, which has running requests but not the first. */
+        void postponeRequests(SequencedSet<KeyRequest> postponed) {
+            KeyRequest lastKept = first;
+            for (KeyRequest request = first.next; request != null; request = request.next) {
+                if (!postponed.contains(request)) {
+                    lastKept.next = request;
+                    lastKept = request;
+                }
+            }
+            KeyRequest last = lastKept;
+            for (KeyRequest request : postponed) {
+                last.next = request;
+                last = request;
+            }
+            last.next = null;
+            postponeRequestsAfter(lastKept);
+        }
+
         /** Fails the first of several running requests, between two rounds. */
         void refuseFirst(RequestException refusal) {
             KeyRequest refused = getFirst();
@@ -312,27 +380,35 @@ final class KeyQueue {
 
         /** Fails each request for which {@code refusals} has a failure. The others join the next batch. */
         void refuseRequests(Function<KeyRequest, @Nullable RequestException> refusals) {
+            finishRequests(request -> {
+                RequestException refusal = refusals.apply(request);
+                return refusal == null ? null : () -> request.onFailure(refusal);
+            });
+        }
+
+        /** Ends each request for which {@code callbacks} has a callback. The others join the next batch. */
+        private void finishRequests(Function<KeyRequest, @Nullable Runnable> callbacks) {
             KeyRequest successors = firstSuccessor;
             KeyRequest last = lastSuccessor;
             firstSuccessor = null;
-            List<Runnable> failures = new ArrayList<>();
+            List<Runnable> dueCallbacks = new ArrayList<>();
             KeyRequest next = first;
             while (next != null) {
                 KeyRequest request = next;
                 next = request.next;
                 request.next = null;
-                RequestException refusal = refusals.apply(request);
-                if (refusal == null) {
+                Runnable callback = callbacks.apply(request);
+                if (callback == null) {
                     addSuccessor(request);
                 } else {
-                    failures.add(() -> request.onFailure(refusal));
+                    dueCallbacks.add(callback);
                 }
             }
             if (successors != null) {
                 addSuccessor(successors);
                 lastSuccessor = last;
             }
-            startSuccessors(failures);
+            startSuccessors(dueCallbacks);
         }
 
         /**

@@ -196,6 +196,9 @@ public abstract class KeyRequest {
         return false;
     }
 
+    /** Notes that an accept with the changes of this request's batch is being sent. */
+    void recordAccept() {}
+
     /** Returns whether this request is forwarded, and goes back to its sender without running. */
     boolean isReturnedToSender() {
         return false;
@@ -260,9 +263,9 @@ public abstract class KeyRequest {
                 || (update != null && (update.isExclusive() || update.getRequestId() != null));
     }
 
-    /** Returns whether the result depends on the bytes of the present value, or may keep them. */
+    /** Returns whether the result depends on the bytes of the present value, or may keep them, as a write that does not run does. */
     final boolean needsValue() {
-        return isRead() || (update != null && update.needsValue());
+        return isRead() || isReturnedToSender() || (update != null && update.needsValue());
     }
 
     /** Makes {@code found} the result of a read at {@code now}; null means that the key has no value. */

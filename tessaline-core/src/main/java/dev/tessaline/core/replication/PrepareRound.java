@@ -31,6 +31,7 @@ final class PrepareRound extends Round {
     private final Map<Integer, RecordBuffer> records = new HashMap<>();
 
     private Version highestPromise;
+    private int largeValueBytes;
 
     PrepareRound(ProposalOperation operation, Version ballot, QueryResult query) {
         super(operation.rounds, new ReplicaRequest(RequestKind.STORE, new RecordBuffer()));
@@ -67,6 +68,7 @@ final class PrepareRound extends Round {
                 return request.isVersionKnown();
             }
             case OUTBID -> highestPromise = Version.max(highestPromise, reply.getPromise());
+            case TOO_LARGE -> largeValueBytes = Math.max(1, reply.getRecord().getValueLength());
             // The reply of a pending node.
             case STORED -> {
                 return !reply.getState().state().acceptsQueries();
@@ -83,7 +85,6 @@ final class PrepareRound extends Round {
         ReplySet.QueryQuorum quorum = replySet.getStoreQuorum();
         // The accept would probably be outbid too, so one higher promise ends the round.
         if (highestPromise.outbids(ballot)
-                || replySet.countRefusals(ReplyStatus.TOO_LARGE) > 0
                 || (quorum == null && hasLostQuorum(replySet.countRefusals(ReplyStatus.BELOW_PURGED_ROUND)))) {
             finish();
             operation.handleFailedPrepare(highestPromise);
@@ -97,6 +98,9 @@ final class PrepareRound extends Round {
                     includesValue,
                     ReservationFence.NONE);
             operation.handlePrepared(result, queried);
+        } else if (largeValueBytes > 0) {
+            finish();
+            operation.handleLargePreparedValue(largeValueBytes);
         } else {
             return false;
         }

@@ -130,12 +130,23 @@ final class ProposalOperation extends Operation {
     private boolean shouldForward(QueryResult result) {
         RecordBuffer latest = result.getLatest();
         boolean followsOtherProposal = latest.getExtension().history() != null
-                && latest.getTimestampMicros() > now.latestMicros()
+                && isRecentProposal(latest)
                 && !context.versions().isOwnBallot(latest.getVersion().withoutFlags());
         return forwardable
                 && (followsOtherProposal || contention.hasLost())
                 && !isPossiblyApplied()
                 && !(result.includesValue() && latest.getValueLength() > Forwarder.MAX_VALUE_BYTES);
+    }
+
+    /** A future report keeps every ballot far ahead. Only the write time then tells when the proposal was made. */
+    private boolean isRecentProposal(RecordBuffer proposal) {
+        long leadMicros = proposal.getTimestampMicros() - now.latestMicros();
+        if (leadMicros <= contention.getMaxLeadMicros()) {
+            return leadMicros > 0;
+        }
+        long ageMicros = now.latestMicros()
+                - proposal.getExtension().getWriteInfo(proposal.getVersion()).writeTimeMicros();
+        return ageMicros < contention.getUsualLeadMicros() && ageMicros > -ClusterClock.TOLERANCE.toNanos() / 1000;
     }
 
     /** Takes the batch back from the {@link Forwarder}. No write of it has run, or can still run. */
@@ -230,6 +241,9 @@ final class ProposalOperation extends Operation {
         evaluation.releaseState();
         if (evaluation.hasChange() && !reports) {
             attempts.addAccept(ballot, evaluation);
+            for (KeyRequest request = batch.getFirst(); request != null; request = request.next) {
+                request.recordAccept();
+            }
         }
         getStoreRound().startAfterQuery(StoreRound.Kind.ACCEPT, record, result);
     }
@@ -237,6 +251,12 @@ final class ProposalOperation extends Operation {
     void handleFailedPrepare(Version promise) {
         contention.finishPrepare(rounds.getTimeNanos());
         handleMissedVotes(promise);
+    }
+
+    /** The next query may miss the replica that has this value, so it would not make room for it. */
+    void handleLargePreparedValue(int valueBytes) {
+        contention.finishPrepare(rounds.getTimeNanos());
+        handleLargeValue(valueBytes);
     }
 
     @Override
@@ -260,7 +280,11 @@ final class ProposalOperation extends Operation {
         for (KeyRequest request = batch.getFirst(); reports && request != null; request = request.next) {
             var _ = timeAdmission.countRefusal(request.refusal);
         }
-        batch.complete();
+        if (evaluation.isOverwritten()) {
+            batch.completeAndRepeatReads();
+        } else {
+            batch.complete();
+        }
     }
 
     /** Returns whether the requests can run at this feature level and time, or else ends or repeats this step. */
@@ -317,7 +341,9 @@ final class ProposalOperation extends Operation {
             }
             return Evaluation.evaluateReports(batch.getFirst(), base, state, time, !exposed);
         }
-        if (attempts.retainsLargeResults()) {
+        // A write whose lease has ended must leave the batch, or it would make all the others UNCERTAIN.
+        if (attempts.retainsLargeResults()
+                || (!attempts.isEmpty() && batch.hasAbandonedForwardedWrite(rounds.getTimeNanos()))) {
             return Evaluation.ofSettlement(state);
         }
         return Evaluation.evaluate(

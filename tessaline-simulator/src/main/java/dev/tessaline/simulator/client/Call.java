@@ -19,6 +19,7 @@ public final class Call {
     private @Nullable Outcome outcome;
     private @Nullable RequestException failure;
     private int valueId;
+    private boolean conditionalWrite;
     private String description = "a call";
     private final Map<String, Runnable> handlersByError = new HashMap<>();
     private KeyReply reply = new KeyReply.Acknowledgement();
@@ -99,6 +100,16 @@ public final class Call {
     public String toString() {
         return "%s: %s"
                 .formatted(description, failure == null ? outcome : failure.getKind() + " " + failure.getMessage());
+    }
+
+    /** Returns this call. */
+    Call markConditionalWrite() {
+        conditionalWrite = true;
+        return this;
+    }
+
+    boolean isConditionalWrite() {
+        return conditionalWrite;
     }
 
     void setDescription(String description) {

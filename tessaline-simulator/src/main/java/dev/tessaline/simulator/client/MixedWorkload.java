@@ -397,7 +397,7 @@ final class MixedWorkload {
                 }
                 counts.merge("mixed %s %s".formatted(name, call.getOutcome()), 1L, Long::sum);
             });
-            workload.trackCall(coordinator, call, BLIND_WRITES.contains(name) ? List.of() : List.of(key), () -> {
+            workload.trackCall(coordinator, call, conditionalCount == 0 ? List.of() : List.of(key), () -> {
                 RequestException failure = call.getFailure();
                 if (needsUpgrade && failure != null && failure.getKind() == RequestException.Kind.ERR) {
                     return true;

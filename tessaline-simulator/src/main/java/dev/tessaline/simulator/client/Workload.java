@@ -203,19 +203,18 @@ public final class Workload {
         SimulatedNode coordinator = members.get(random.nextInt(members.size()));
         RequestKind kind = settings.requestKinds()
                 .get(random.nextInt(settings.requestKinds().size()));
-        List<Key> forwardableKeys = switch (kind) {
-            case SET, SET_WITH_EXPIRY, SET_NEWER -> List.of();
-            case GET, DELETE -> List.of(registerKeys.get(keyIndex));
-            case GET_EVENT -> List.of(eventKeys.get(keyIndex));
-            case REPORT_LIFECYCLE -> List.of(getLifecycleKey(keyIndex, 0), getLifecycleKey(keyIndex, 1));
-            case SCAN -> registerKeys;
-        };
-        trackCall(coordinator, startRequest(coordinator, kind, keyIndex), forwardableKeys, () -> false);
+        Call call = startRequest(coordinator, kind, keyIndex);
+        List<Key> forwardableKeys = !call.isConditionalWrite()
+                ? List.of()
+                : kind == RequestKind.DELETE
+                        ? List.of(registerKeys.get(keyIndex))
+                        : List.of(getLifecycleKey(keyIndex, 0), getLifecycleKey(keyIndex, 1));
+        trackCall(coordinator, call, forwardableKeys, () -> false);
     }
 
     /**
      * A failure for which {@code isExpectedFailure} holds is not counted. Another counts against {@code coordinator}, or
-     * against the home that has left a forwarded write on one of {@code forwardableKeys} unanswered.
+     * against the home that has left a forwarded write on one of {@code forwardableKeys} unanswered. Only a conditional write has any.
      */
     void trackCall(SimulatedNode coordinator, Call call, List<Key> forwardableKeys, BooleanSupplier isExpectedFailure) {
         openCount++;
@@ -251,9 +250,10 @@ public final class Workload {
         long eventTimeMillis = (nowMillis - random.nextInt(MAX_EVENT_AGE_MILLIS)) / 5000 * 5000;
         long timeToLiveMillis = generation % 3 == 0 ? MAX_TIME_TO_LIVE_MILLIS : 0;
         return switch (random.nextInt(16)) {
-            case 0 -> reports.startDelete(coordinator, getLifecycleKey(keyIndex, 1));
-            case 1 -> reports.startDelete(coordinator, key);
-            case 2 -> reports.startRestore(coordinator, key, eventTimeMillis);
+            case 0 ->
+                reports.startDelete(coordinator, getLifecycleKey(keyIndex, 1)).markConditionalWrite();
+            case 1 -> reports.startDelete(coordinator, key).markConditionalWrite();
+            case 2 -> reports.startRestore(coordinator, key, eventTimeMillis).markConditionalWrite();
             case 3, 4, 5, 6, 7, 8 -> reports.startReport(coordinator, key, eventTimeMillis, timeToLiveMillis);
             default -> reports.startGet(coordinator, key);
         };
@@ -273,7 +273,7 @@ public final class Workload {
         return switch (kind) {
             case GET -> client.startGet(coordinator, key);
             case SET -> client.startSet(coordinator, key);
-            case DELETE -> client.startDelete(coordinator, key);
+            case DELETE -> client.startDelete(coordinator, key).markConditionalWrite();
             case SET_WITH_EXPIRY ->
                 client.startSet(coordinator, key, nowMillis + random.nextInt(MAX_TIME_TO_LIVE_MILLIS));
             case SET_NEWER ->

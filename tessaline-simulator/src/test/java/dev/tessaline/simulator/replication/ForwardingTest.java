@@ -6,6 +6,7 @@ import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.Coordinator;
 import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.core.replication.UpdateResult;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.replication.command.Append;
 import dev.tessaline.core.replication.context.ReplicationSettings;
@@ -23,13 +24,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rival's proposal makes the key contended, so the next request of the proposer goes to the key's home. */
 class ForwardingTest extends ProposalFixture {
@@ -211,7 +215,7 @@ class ForwardingTest extends ProposalFixture {
     @Test
     void aHomeThatDiesFailsOnlyTheConditionalWritesThatItHad() {
         contendKey();
-        crashHomeAtFirstBatch();
+        crashHomeAtFirstWrite();
         var _ = proposer.get(KEY);
         CompletableFuture<VersionedValue> readOfOtherClient =
                 startAsClient("other", call -> proposer.coordinator.get(KEY, call));
@@ -224,10 +228,184 @@ class ForwardingTest extends ProposalFixture {
         CompletableFuture<String> laterRead = proposer.get(KEY);
 
         assertThat(cluster.awaitFailure(forwarded)).isEqualTo(RequestException.Kind.UNCERTAIN);
-        assertThat(cluster.awaitFailure(readBeforeWrite)).isEqualTo(RequestException.Kind.NOQUORUM);
+        assertThat(cluster.awaitResult(readBeforeWrite).value()).isEqualTo(toBytes("1"));
         assertThat(cluster.awaitResult(readOfOtherClient).value()).isEqualTo(toBytes("1"));
         cluster.awaitResult(laterWrite);
         assertThat(cluster.awaitResult(laterRead)).isEqualTo("later");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"GET", "SET", "SETNEWER", "INCR"})
+    void aHomeWithoutAQuorumReturnsItsBatchInTimeForTheRequestBehindIt(String command) {
+        contendKey();
+        isolateHomeAt(this::isHomePrepare);
+        CompletableFuture<Long> forwarded = startIncrement(proposer);
+        runFor(5);
+
+        CompletableFuture<?> waiting = startCommand(command);
+
+        assertThat(cluster.awaitResult(forwarded)).isEqualTo(2);
+        cluster.awaitResult(waiting);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"GET", "SET", "SETNEWER"})
+    void aHomeThatLosesItsQuorumDuringTheAcceptFailsNoRequestBehindIt(String command) {
+        contendKey();
+        isolateHomeAt(this::isHomeAccept);
+        CompletableFuture<Long> forwarded = startIncrement(proposer);
+        runFor(5);
+
+        CompletableFuture<?> waiting = startCommand(command);
+
+        assertThat(cluster.awaitFailure(forwarded)).isEqualTo(RequestException.Kind.UNCERTAIN);
+        cluster.awaitResult(waiting);
+    }
+
+    @Test
+    void aWriteThatItsHomeHasReturnedDoesNotRunThere() {
+        contendKey();
+        NetworkRule prepares = holdPrepares(home, first, second, third);
+        CompletableFuture<Long> forwarded = startIncrement(proposer);
+        runFor(5);
+        var _ = proposer.get(KEY);
+        NetworkRule results = network.hold(packet -> packet.type() == ForwardedBatch.Results.TYPE);
+        while (results.getMatchCount() == 0) {
+            runFor(1);
+        }
+
+        prepares.release();
+        runFor(10);
+        results.release();
+
+        assertThat(cluster.awaitResult(forwarded)).isEqualTo(2);
+        assertThat(readValue()).isEqualTo("2");
+    }
+
+    /** A batch that starts with a DEL queries no value. */
+    @Test
+    void theWriteBehindAReturnedDeleteSeesTheValue() {
+        contendKey();
+        NetworkRule queries = network.hold(
+                packet -> packet.type() == QUERY_TYPE && packet.source().equals(home.host));
+        var _ = home.get(KEY);
+        var _ = proposer.delete(KEY);
+        runFor(10);
+        CompletableFuture<UpdateResult> append = startUpdate(home, new Append(toBytes("x")));
+        NetworkRule prepares = holdPrepares(home, first, second, third);
+        queries.release();
+        var _ = proposer.get(KEY);
+        NetworkRule results = network.hold(packet -> packet.type() == ForwardedBatch.Results.TYPE);
+        while (results.getMatchCount() == 0) {
+            runFor(1);
+        }
+
+        prepares.release();
+
+        cluster.awaitResult(append);
+        assertThat(readValue()).isEqualTo("1x");
+    }
+
+    @Test
+    void withoutAQuorumAReadBehindAForwardedWriteFailsWithinItsTimeout() {
+        contendKey();
+        isolateHomeAt(this::isHomeAccept);
+        CompletableFuture<Long> forwarded = startIncrement(proposer);
+        runFor(1600);
+        network.drop(packet -> packet.type() == QUERY_TYPE);
+
+        CompletableFuture<String> read = proposer.get(KEY);
+
+        assertThat(cluster.awaitCompletion(read))
+                .isLessThanOrEqualTo(ReplicationSettings.DEFAULT
+                        .requestTimeout()
+                        .dividedBy(4)
+                        .multipliedBy(3));
+        assertThat(cluster.awaitFailure(forwarded)).isEqualTo(RequestException.Kind.UNCERTAIN);
+    }
+
+    @Test
+    void aDeepPipelineOfReadsAndWritesStaysWithItsCoordinator() {
+        contendKey();
+        var _ = proposer.get(KEY);
+        List<CompletableFuture<String>> reads = new ArrayList<>();
+        for (int index = 0; index < 1000; index++) {
+            reads.add(proposer.get(KEY));
+            var _ = startIncrement(proposer);
+        }
+
+        assertThat(cluster.awaitResult(reads.getLast())).isEqualTo("1000");
+        assertThat(batches).isEmpty();
+    }
+
+    /** The rival outbids the accept that the SET shares with the forwarded write, whose lease ends before the retry. */
+    @Test
+    void aForwardedWriteWhoseLeaseEndsFailsNoSetOfItsHome() {
+        contendKey();
+        NetworkRule queries = network.hold(
+                packet -> packet.type() == QUERY_TYPE && packet.source().equals(home.host));
+        var _ = home.get(KEY);
+        var _ = startIncrement(proposer);
+        runFor(10);
+        proposer.host.crash();
+        CompletableFuture<?> write = home.set(KEY, "5");
+        NetworkRule accepts = holdRecords(home, first, second, third);
+        queries.release();
+        runFor(20);
+        network.drop(packet -> packet.type() == ForwardTicket.Probe.TYPE);
+        network.drop(packet -> packet.involvesHost(rival.host) && packet.involvesHost(home.host));
+        assertThat(cluster.awaitResult(startIncrement(rival))).isEqualTo(2);
+        runFor(900);
+
+        accepts.release();
+
+        cluster.awaitResult(write);
+        assertThat(readValue()).isEqualTo("5");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"reader", "writer"})
+    void aReadOfAnOverwrittenBatchRunsAgainUnlessItsClientWritesNext(String client) {
+        var _ = proposer.get(KEY);
+        NetworkRule accepts = holdRecords(proposer, first, second, third);
+        CompletableFuture<WriteResult> write = startAsClient("writer", call -> proposer.coordinator.delete(KEY, call));
+        CompletableFuture<VersionedValue> read = startAsClient(client, call -> proposer.coordinator.get(KEY, call));
+        var _ = this.<WriteResult>startAsClient("writer", call -> proposer.coordinator.delete(KEY, call));
+        runFor(20);
+        cluster.awaitResult(startIncrement(rival));
+        cluster.awaitResult(reader.setNewer(KEY, cluster.simulation.getTrueTimeMillis() + 60_000, "ahead"));
+
+        accepts.release();
+
+        assertThat(cluster.awaitFailure(write)).isEqualTo(RequestException.Kind.UNCERTAIN);
+        if (client.equals("reader")) {
+            assertThat(cluster.awaitResult(read).value()).isEqualTo(toBytes("ahead"));
+        } else {
+            assertThat(cluster.awaitFailure(read)).isEqualTo(RequestException.Kind.NOQUORUM);
+        }
+    }
+
+    @Test
+    void aFutureReportMakesNoKeyContended() {
+        cluster.awaitResult(reader.setNewer(KEY, cluster.simulation.getTrueTimeMillis() + 60_000, "0"));
+
+        for (TestNode node : List.of(proposer, rival, reader)) {
+            runFor(100);
+            cluster.awaitResult(startIncrement(node));
+        }
+        assertThat(batches).isEmpty();
+
+        cluster.awaitResult(startIncrement(proposer));
+        assertThat(batches).hasSize(1);
+    }
+
+    private CompletableFuture<?> startCommand(String command) {
+        return switch (command) {
+            case "GET" -> proposer.get(KEY);
+            case "SET" -> proposer.set(KEY, "later");
+            case "SETNEWER" -> proposer.setNewer(KEY, cluster.simulation.getTrueTimeMillis(), "later");
+            default -> startIncrement(proposer);
+        };
     }
 
     @Test
@@ -515,6 +693,35 @@ class ForwardingTest extends ProposalFixture {
                 home.host.crash();
             }
         });
+    }
+
+    /** A batch of reads alone has no lease. */
+    private void crashHomeAtFirstWrite() {
+        network.addSendListener(packet -> {
+            if (isBatch(packet)
+                    && home.host.isRunning()
+                    && ForwardedBatch.decode(new WireReader(packet.payload())).leaseMarginNanos() > 0) {
+                home.host.crash();
+            }
+        });
+    }
+
+    /** Drops the requests of the home to the other owners, from the first packet that satisfies {@code trigger}. */
+    private void isolateHomeAt(Predicate<Packet> trigger) {
+        var isolated = new AtomicBoolean();
+        network.addSendListener(packet -> isolated.compareAndSet(false, trigger.test(packet)));
+        network.drop(packet -> isolated.get()
+                && packet.source().equals(home.host)
+                && !packet.isReply()
+                && (packet.type() == STORE_TYPE || packet.type() == QUERY_TYPE));
+    }
+
+    private boolean isHomePrepare(Packet packet) {
+        return packet.source().equals(home.host) && hasPrepare(packet);
+    }
+
+    private boolean isHomeAccept(Packet packet) {
+        return packet.source().equals(home.host) && hasAccept(packet);
     }
 
     private void contendKey() {

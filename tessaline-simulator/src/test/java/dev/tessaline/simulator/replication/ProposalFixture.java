@@ -72,6 +72,10 @@ abstract class ProposalFixture extends CoordinatorFixture {
         return listStores(packet).anyMatch(ReplicaRequest::isPrepare);
     }
 
+    static boolean hasAccept(Packet packet) {
+        return listStores(packet).anyMatch(request -> !request.isPrepare());
+    }
+
     /** A held batch is followed by probes, which would report it as lost, so those are held too. */
     private NetworkRule holdStores(TestNode coordinator, boolean prepares, TestNode... replicas) {
         Set<SimulatedHost> blocked = new HashSet<>();

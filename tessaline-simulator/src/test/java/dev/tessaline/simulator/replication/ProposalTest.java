@@ -19,6 +19,7 @@ import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.environment.Packet;
 import dev.tessaline.simulator.environment.SimulatedHost;
 import dev.tessaline.simulator.replication.StaticCluster.TestNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -331,5 +332,15 @@ class ProposalTest extends ProposalFixture {
                 .getDisk()
                 .mergeRecord(
                         new KeyedValue(KEY, new VersionedValue(version, toBytes(value), VersionedValue.NO_EXPIRY)));
+    }
+
+    @Test
+    void aLargeValueOfAStaleReplicaFailsNoPrepare() {
+        first.plantRecord(KEY, (START_MILLIS + 1) * 1000 + 100_000, "v".repeat(5000));
+        List.of(second, third).forEach(node -> node.plantRecord(KEY, (START_MILLIS + 2) * 1000 + 100_000, "7"));
+        List.of(second, third).forEach(node -> node.host.getDisk().setLatency(Duration.ofMillis(20)));
+        dropQueries(proposer, first);
+
+        assertThat(cluster.awaitResult(startIncrement(proposer))).isEqualTo(8);
     }
 }
