@@ -135,11 +135,11 @@ forwarded.
 1. The coordinator asks the home for a **ticket**, with its process id and its clocks. Without an answer in two hedge
    delays, the next owner is the home. If none answers, the coordinator proposes by itself.
 2. It sends the commands with a **lease** in those clocks: at most half of the request timeout. It repeats the message until the results arrive, and
-   extends the lease while the home answers, or is UP and the key's other commands have half of their timeout left.
-3. That process runs the message once, and gives no write a version after the lease.
+   extends the lease while the home is UP and the key's other commands have half of their timeout left. If only conditional writes wait, a home that has sent an accept gets more.
+3. That process runs the message once, and gives no write a version after the lease. As that ends, it returns the writes without an accept.
 
-If the home fails in between, the writes end `UNCERTAIN` with the lease, and a read that one of them follows on its
-connection gets `NOQUORUM`. The key's other commands at that coordinator then run, and may query until 11/12 of their timeout. Reads alone return from a home that
+If the home fails in between, the writes end `UNCERTAIN` with the lease. A message never has a read and a later write of its
+connection, so every read [can run again](bugs/bug-forwarded-write-fails-other-requests.md). The key's other commands at that coordinator then run, and may query until 11/12 of their timeout. Reads alone return from a home that
 fails within milliseconds. A home that stops with SIGTERM first finishes its batches, and returns new ones.
 
 A batch is not forwarded if it has a `SET`, a report, the write of a job, or a value or argument above 64 KiB, or if it

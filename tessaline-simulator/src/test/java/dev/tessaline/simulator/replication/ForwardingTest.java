@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rival's proposal makes the key contended, so the next request of the proposer goes to the key's home. */
 class ForwardingTest extends ProposalFixture {
@@ -406,6 +407,19 @@ class ForwardingTest extends ProposalFixture {
             case "SETNEWER" -> proposer.setNewer(KEY, cluster.simulation.getTrueTimeMillis(), "later");
             default -> startIncrement(proposer);
         };
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The history does not say which forwarded batches a proposal contained",
+            withExceptions = AssertionError.class)
+    void aWriteOutlastsTheDeathOfItsHome() {
+        contendKey();
+        crashHomeAtFirstWrite();
+
+        var outcome = startIncrement(proposer).handle((_, failure) -> failure == null ? "OK" : failure.getMessage());
+
+        assertThat(cluster.awaitResult(outcome)).isEqualTo("OK");
     }
 
     @Test
