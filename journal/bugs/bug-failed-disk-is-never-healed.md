@@ -11,12 +11,17 @@
 a lapsed lease, and a commit that does not end. The latter covers a `records/` volume of its own, which the lease does not probe. A later start fails or hangs on that disk, so the node is DOWN and is healed like a dead machine.
 The watchdog counts its own checks, so a pause of the process is no failure. A revoked lease ends nothing, because a restart would take the volume from the other process.
 
+**The first fix was incomplete.** A second model tester, on healing, made one block of the log refuse writes. A start does not write there, so the supervisor brought the node back within seconds, and the healing delay began anew each time.
+`DiskFailureBackoff` now keeps the times of such exits beside the restart proof. From the second in a row, a start waits for 2, 4, 8 and at most 16 timeouts before it opens a port. The first exit delays nothing, so a storage outage of the whole site is not prolonged.
+
 **Rejected.**
 
 - Yielding by gossip, as a spare with a full disk does. A member's state must be durable before it spreads, and the commands would each need a second kind of subject.
 - Dropping the heartbeats, and resuming when the disk does. Witnesses consent only if their TCP probes fail too, so the whole transport would have to go silent, while the node's clients stayed connected.
+- A test write at the start. It misses a bad block just beyond the tail, and the tables.
+- An exit code that the unit does not restart. Other supervisors ignore it, and a long outage of shared storage would leave every node down.
 - Exiting at the first error. A storage outage can strike all racks at once, and nodes that stay up resume as soon as it ends.
 
-**Cost.** The replacement begins after two delays, ten minutes by default. After a storage outage of over five minutes, the nodes need their supervisor to restart them, and have no restart proof.
+**Cost.** The replacement begins after two delays, ten minutes by default, or after three if the node can still start. After a storage outage of over five minutes, the nodes need their supervisor to restart them, and have no restart proof.
 
-**Tests.** `IoErrorTest`, cases `FAILED_DISK` and `HUNG_DISK`.
+**Tests.** `IoErrorTest`, cases `FAILED_DISK` and `HUNG_DISK`, and `DiskFailureBackoffTest`.

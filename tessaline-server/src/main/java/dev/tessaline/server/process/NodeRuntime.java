@@ -12,7 +12,7 @@ import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.EventLog;
-import dev.tessaline.core.store.DiskFreshness;
+import dev.tessaline.core.store.StorageException;
 import dev.tessaline.server.admin.AdminService;
 import dev.tessaline.server.admin.HttpRoutes;
 import dev.tessaline.server.admin.HttpServer;
@@ -47,7 +47,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -78,6 +77,7 @@ final class NodeRuntime {
     private final Clock clock = new SystemClock();
     private final RecentActivity activity = new RecentActivity(metrics, clock);
     private final long heapBytes;
+    private final StorageEngine storage;
     private final EventLoops loops;
     private final LocalProcess localProcess;
     private final PeerNetwork network;
@@ -107,22 +107,13 @@ final class NodeRuntime {
         List<Reloadable<?>> credentials = List.of(options.getCredentials(), clientTls, peerTls);
         resources.add(new CredentialReloader(credentials, log, metrics));
         PeerNetworkSettings networkSettings = createNetworkSettings(peerTls);
-        StorageEngine storage = resources.add(StorageEngine.open(
+        storage = resources.add(StorageEngine.open(
                 options.getDataDirectory(),
                 new StorageSettings(options.getStorageMemoryBytes()),
                 proofOpener,
                 metrics,
                 corruption -> stopListener.accept(new StopCause.Corruption(String.valueOf(corruption.getMessage()))),
                 fatalErrorHandler::accept));
-        // A shorter failure does not even stop the reads.
-        storage.watchDisk(
-                Collections.max(List.of(
-                        DiskFreshness.PROOF_LIFETIME,
-                        options.getTuningOptions()
-                                .createProtocolSettings(options.getMemoryBytes())
-                                .healing()
-                                .delay())),
-                fatalErrorHandler::accept);
         if (options.getMaxWarmUpDuration().isPositive()) {
             storage.populateMemory();
         }
@@ -197,6 +188,10 @@ final class NodeRuntime {
                     "without --cluster-secret-file, whoever reaches the peer port can join the cluster and read every key");
         }
         loops.getControlLoop().execute(node::start);
+    }
+
+    void watchDisk(Duration timeout, Consumer<StorageException> onFailed) {
+        storage.watchDisk(timeout, onFailed);
     }
 
     Node getNode() {

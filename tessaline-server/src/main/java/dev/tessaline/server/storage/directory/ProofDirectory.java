@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,18 @@ public record ProofDirectory(@Nullable Path path, String nodeName, ProofTime.Sou
                     "Cannot use --proof-dir, so the next start of this node will need both other replicas: {}",
                     e.toString());
             return DiskProof.createUnsaved();
+        }
+    }
+
+    /** Returns the file for the exits that failures of the disk have caused, or empty if this directory is unusable. It does not touch that disk. */
+    public Optional<Path> findDiskFailureFile(Path dataDirectory) {
+        try {
+            Path proofFile = getProofFile(dataDirectory);
+            createPrivateDirectory(Objects.requireNonNull(proofFile.getParent()), dataDirectory);
+            return Optional.of(proofFile.resolveSibling(proofFile.getFileName() + ".disk-failures"));
+        } catch (IOException e) {
+            LOGGER.debug("Cannot use --proof-dir", e);
+            return Optional.empty();
         }
     }
 
