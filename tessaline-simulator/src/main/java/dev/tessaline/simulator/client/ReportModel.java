@@ -12,12 +12,27 @@ import java.util.stream.Stream;
  * @param rejectedMillis the event time up to which every SETNEWER is ignored
  * @param undecidedMillis the event time up to which a SETNEWER may be ignored, since the time of a write is known only within bounds
  * @param hasReportHistory whether no purge can make the key forget those times
+ * @param fromBackup whether a restore has written the value, from a backup that precedes every report
  */
 record ReportModel(
-        int valueId, long eventTimeMillis, long rejectedMillis, long undecidedMillis, boolean hasReportHistory) {
+        int valueId,
+        long eventTimeMillis,
+        long rejectedMillis,
+        long undecidedMillis,
+        boolean hasReportHistory,
+        boolean fromBackup) {
     static final int ABSENT = 0;
     static final long NO_TIME = -1;
     static final ReportModel INITIAL = new ReportModel(ABSENT, NO_TIME, NO_TIME, NO_TIME, false);
+
+    ReportModel(
+            int valueId, long eventTimeMillis, long rejectedMillis, long undecidedMillis, boolean hasReportHistory) {
+        this(valueId, eventTimeMillis, rejectedMillis, undecidedMillis, hasReportHistory, false);
+    }
+
+    ReportModel withValueFromBackup() {
+        return new ReportModel(valueId, eventTimeMillis, rejectedMillis, undecidedMillis, hasReportHistory, true);
+    }
 
     /** Applies a SET, a DEL or a job's value, which counts as made between the two times. */
     List<ReportModel> applyWrite(int newValueId, long earliestMillis, long latestMillis) {
@@ -51,6 +66,9 @@ record ReportModel(
                     hasReportHistory ? rejectedMillis : NO_TIME,
                     undecidedMillis,
                     true));
+        }
+        if (fromBackup) {
+            return selectOutcomes(newValueId, newEventTimeMillis, false);
         }
         if (eventTimeMillis == NO_TIME || newEventTimeMillis < eventTimeMillis) {
             return applyReport(newValueId, newEventTimeMillis);

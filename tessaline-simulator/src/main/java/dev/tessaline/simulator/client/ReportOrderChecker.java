@@ -222,41 +222,47 @@ final class ReportOrderChecker {
             byte[] value = {command == Command.DEL ? ReportModel.ABSENT : ++valueCount};
             long startMillis = simulation.getTrueTimeMillis();
             events.add("%s %d at %d".formatted(command, value[0], startMillis));
-            Runnable onWritten = () -> {
+            Consumer<Boolean> onWritten = fromBackup -> {
                 long latestMillis = simulation.getTrueTimeMillis() + TimeChecker.TOLERANCE_MILLIS;
-                onSuccess.accept(state -> state.applyWrite(
-                        value[0],
-                        startMillis
-                                - (state.hasReportHistory()
-                                        ? TimeChecker.TOLERANCE_MILLIS
-                                        : TimeChecker.PLAIN_WRITE_TOLERANCE_MILLIS),
-                        latestMillis));
+                onSuccess.accept(state -> state
+                        .applyWrite(
+                                value[0],
+                                startMillis
+                                        - (state.hasReportHistory()
+                                                ? TimeChecker.TOLERANCE_MILLIS
+                                                : TimeChecker.PLAIN_WRITE_TOLERANCE_MILLIS),
+                                latestMillis)
+                        .stream()
+                        .map(next -> fromBackup ? next.withValueFromBackup() : next)
+                        .toList());
             };
             switch (command) {
                 case SET ->
                     ReportOrderChecker.this.<WriteResult>sendRequest(
-                            (service, call) -> service.set(key, value, Expiry.NONE, call), _ -> onWritten.run());
+                            (service, call) -> service.set(key, value, Expiry.NONE, call),
+                            _ -> onWritten.accept(false));
                 case DEL ->
                     ReportOrderChecker.this.<WriteResult>sendRequest(
-                            (service, call) -> service.delete(key, call), _ -> onWritten.run());
+                            (service, call) -> service.delete(key, call), _ -> onWritten.accept(false));
                 case SET_GET ->
                     ReportOrderChecker.this.<UpdateResult>sendRequest(
                             (service, call) -> service.update(
                                     key, new ConditionalSet(value, Condition.ALWAYS, Expiry.NONE, true), call),
-                            _ -> onWritten.run());
+                            _ -> onWritten.accept(false));
                 default -> startJob(value, onWritten);
             }
         }
 
-        private void startJob(byte[] value, Runnable onWritten) {
+        private void startJob(byte[] value, Consumer<Boolean> onWritten) {
             var record = new VersionedValue(
                     new Version(1, WriteKind.PLAIN.createWriteId(0)), value, VersionedValue.NO_EXPIRY);
+            SimulatedJob.Kind kind = random.nextBoolean() ? SimulatedJob.Kind.IMPORT : SimulatedJob.Kind.RESTORE;
             var job = new SimulatedJob(
-                    random.nextBoolean() ? SimulatedJob.Kind.IMPORT : SimulatedJob.Kind.RESTORE,
+                    kind,
                     new KeyedValue(key, record),
                     client,
                     (_, permit) -> permit.run(),
-                    _ -> onWritten.run());
+                    _ -> onWritten.accept(kind == SimulatedJob.Kind.RESTORE));
             runOnRandomMember(job::startTask);
         }
 
