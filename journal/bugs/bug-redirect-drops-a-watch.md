@@ -39,7 +39,8 @@ Twelve clients of each kind ran transactions without a pause, each of which had 
 **Cost.** One `WATCH` per change of the map waits 0.5 to 1.2 s, and holds up its connection; the longest transaction took 1.6 s in a restart and 2.9 s in the joins. An abandoned watch keeps its connection from all redirects, and makes a stop last 7.5 s.
 phpredis is redirected sooner, so it meets [its crash after several joins](../cluster-port.md#phpredis) sooner; that is presumably why the three processes died.
 
-**What remains.** A reload between a change of the map and the next `WATCH`, and a broken connection; see [the manual](../../docs/clients.md#watch-in-cluster-mode). Jedis, Lettuce and redis-py were not run with `WATCH`; that they pin it is known from their interfaces.
+**What remains.** A reload between a change of the map and the next `WATCH`, and a broken connection; see [the manual](../../docs/clients.md#watch-in-cluster-mode). The manual first said that libraries which pin a transaction cannot lose its watch. A model tester of this fix showed that redis-py 7.4 does after a crash, 5 to 7 times among 16 threads, because it retries on a new connection. No server takes part in that.
+Jedis and Lettuce were not run with `WATCH`.
 
 **Tests.** `RedirectTest.redirectsNoCommandBetweenWatchAndExec`, `redirectsAWatchSoonAfterAJoinAndAbortsTheBlockBehindIt`, `repeatedWatchFailsInsteadOfMovingToANodeWithoutTheFirst`, `stoppingNodeWaitsForAnIdleWatch`, `pushesTheMapOnlyAfterAWatchHasEnded`.
 `blockFailsAfterItsLibraryHasMovedItToAnotherConnection` is expected to fail.

@@ -358,6 +358,15 @@ class RedirectTest {
         assertThat(runBlock(keys.getFirst()).get(1)).startsWith("-MOVED ");
     }
 
+    /** phpredis sends it, and after an error returns each reply for the next command. */
+    @Test
+    void acceptsOneDiscardAfterAFailedExec() throws IOException {
+        assertThat(runBlock("NOQUORUM").getLast()).startsWith("-NOQUORUM ");
+
+        assertThat(client.runInline("DISCARD")).isEqualTo("+OK");
+        assertThat(client.runInline("DISCARD")).isEqualTo("-ERR DISCARD without MULTI");
+    }
+
     /** Lettuce runs a transaction on the connection of one node, where a redirect is an error. */
     @Test
     void servesTheWatchOfALibraryThatKeepsItsConnection() throws IOException {

@@ -88,10 +88,7 @@ public final class TransactionCommands {
         return List.of(
                 new Command("multi", 1, Category.TRANSACTION, TransactionCommands::openBlock),
                 new Command("exec", 1, Category.TRANSACTION, this::executeBlock),
-                new Command("discard", 1, Category.TRANSACTION, request -> {
-                    getOpenBlock(request, "DISCARD").clear();
-                    request.complete(Reply.OK);
-                }),
+                new Command("discard", 1, Category.TRANSACTION, TransactionCommands::discardBlock),
                 new Command("watch", -2, Category.TRANSACTION, KeyLayout.ALL, this::watchKey),
                 new Command("unwatch", 1, request -> {
                     request.getSession().transaction.clear();
@@ -149,6 +146,15 @@ public final class TransactionCommands {
         // As in Redis, this error does not abort the block.
         request.complete(block.isOpen() ? Reply.ofError("ERR MULTI calls can not be nested") : Reply.OK);
         block.open();
+    }
+
+    /** phpredis's cluster client answers a failed EXEC with DISCARD. After an error for that, it returns each reply for the next command. */
+    private static void discardBlock(Request request) {
+        if (!request.getSession().followsSlotMap
+                || !request.getSession().transaction.followsExec(request.getSequenceNumber())) {
+            getOpenBlock(request, "DISCARD").clear();
+        }
+        request.complete(Reply.OK);
     }
 
     private void watchKey(Request request) {
@@ -241,6 +247,7 @@ public final class TransactionCommands {
 
     private void executeBlock(Request request) {
         TransactionState block = getOpenBlock(request, "EXEC");
+        block.recordExec(request.getSequenceNumber());
         Key key = block.getKey();
         Watch watch = block.findWatch();
         if (block.hasFailed()) {

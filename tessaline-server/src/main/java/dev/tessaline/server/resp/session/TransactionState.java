@@ -21,6 +21,7 @@ public final class TransactionState {
     private static final long FAILED_WATCH_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
     private final List<Step> steps = new ArrayList<>(0);
+    private long execSequenceNumber = Long.MIN_VALUE;
     private boolean open;
     private boolean failed;
     private int sizeBytes;
@@ -55,6 +56,15 @@ public final class TransactionState {
 
     public void open() {
         open = true;
+    }
+
+    public void recordExec(long sequenceNumber) {
+        execSequenceNumber = sequenceNumber;
+    }
+
+    /** Returns whether the command before that of {@code sequenceNumber} was the EXEC of a block. */
+    public boolean followsExec(long sequenceNumber) {
+        return sequenceNumber - 1 == execSequenceNumber;
     }
 
     /** Makes the EXEC of the open block fail, if there is one. */
