@@ -27,7 +27,14 @@ The request is new, so it needs feature level 6. Until then an upgraded node rea
 **Other readers of one copy.** `restore --match` and the whole restore read only backups. `export` and `SCAN` decide by a quorum. Repair, moves and takeovers merge, and the winner has the higher ballot.
 `recover` merges too, but cannot be fixed for the case that only the cut-off node remains: its disk is the same whether the others received its accept and acknowledged it, or chose a rival. That is now part of the [accepted loss](../../docs/guarantees.md#where-data-can-be-lost).
 
-**Cost.** A second node scans every header, and sends 8 bytes per key. COST A task fails, and goes to another replica, if its node loses the range or both peers; before, it needed peers only at its start.
+**Cost.** A second node scans every header, and sends 8 bytes per key. Three nodes on four shared cores had 1.5 million values of 200 bytes, and no clients. The releases alternated four times; CPU is that of all nodes.
+
+| Backup | 0.7.0, s | Now, s | 0.7.0, CPU s | Now, CPU s |
+|---|---|---|---|---|
+| Full | 8.9, 8.5, 8.5, 8.3 | 10.9, 8.5, 8.9, 9.0 | 19.7, 17.7, 18.0, 18.8 | 24.5, 20.4, 20.0, 19.9 |
+| Incremental, nothing changed | 2.1, 1.6, 1.7, 1.9 | 2.7, 3.2, 2.8, 2.7 | 2.5, 1.8, 1.8, 2.0 | 4.5, 4.7, 4.5, 4.2 |
+
+A task fails, and goes to another replica, if its node loses the range or both peers; before, it needed peers only at its start.
 The quorum reads need cluster time. While a range moves in two racks, or in one while another is down, all its keys are read by quorum.
 
 **Tests.** `RefusedWriteBackupTest`. The simulator missed the bug because its backups read only keys with blind writes. `ContendedBackupClient` now backs up strings and hashes while they get conditional writes, and adds what a restore would load

@@ -12,8 +12,16 @@ And the tickets of a restore exist only in its task, so the node that repeated t
 
 - An eviction may hide the id if the history is covered only from the id's time on. A purge may if its round has reached that time, unless the key's history began earlier. Without that exception, every job of over a minute would fail.
 - All tasks of a restore derive the nonce of their ids from the job's start. The command marks a task as repeated if any of its tokens was handed out before. That task looks for the nonce, and otherwise applies the same test with the start time.
-- A blind `SET` from over 1 s after the start stays, and counts as following the job's write. A report cannot prove when it was sent, so one with an event time after the start fails the job.
+- A blind `SET` from over 1 s after the start stays, and counts as following the job's write. A report cannot prove when it was sent, so one with an event time after the start leaves the key undecided.
 - A key that the job would now leave fails nothing. With `--changed-before`, that is nearly every key that clients have written.
+
+**The first version failed too often.** A model tester of the fix killed one node while no client wrote, and up to 936 of 30,000 keys stayed unrestored, of which the command named two.
+Future reports looked like writes from after the start, any purge made every absent key undecided, and the first such key ended its task. Now:
+
+- A key whose promise is below the start has had no write of the job. The promise outlasts blind writes, which the history does not.
+- With `--changed-before`, a report within the times is replaced in any case, as the manual says.
+- Every `restore --match` suspends purges.
+- A repeated task counts its undecided keys and goes on, and the command lists them at its end. Without times, those can include future reports for which the stopped node had sent only a prepare.
 
 **Rejected.**
 
@@ -24,7 +32,7 @@ And the tickets of a restore exist only in its task, so the node that repeated t
 | Tell first attempts from resends | The node cannot, without a new argument of `IMPORTRECORD`. It would only save a job that pauses for over a minute before its first attempt. |
 | Hand the tickets to the next task through the command | It is exact, but puts every key's ticket into the polls. |
 
-**Cost.** Such a job exits with 1, also if it never wrote the key: for example if it pauses between the read and the write of an absent key until a purge has passed. No format changed.
+**Cost.** Such a job exits with 1, also if it never wrote the key: for example if it pauses between the read and the write of an absent key until a purge has passed. `restore --match` without times now also delays purges. No format changed.
 A repeated task is safe only if the command and the nodes have this release.
 
 **The manual** also said that any `SET` during a job stays. That came from shortening it: the rule held only between the job's read and its write of that key, and an import is documented to replace values. It now says so.

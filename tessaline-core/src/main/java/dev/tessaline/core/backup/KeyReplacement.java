@@ -9,6 +9,7 @@ import dev.tessaline.core.replication.KeyState;
 import dev.tessaline.core.replication.UpdateResult;
 import dev.tessaline.core.replication.UpdateTime;
 import dev.tessaline.core.store.HashFields;
+import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
@@ -28,11 +29,14 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * reply: floor of the replaced record in milliseconds | undated: 1 bit | replaced: 1 bit
  * </pre>
+ *
+ * The first flag alone stands for a key that is left undecided.
  */
 public final class KeyReplacement extends JobUpdate {
     private static final long UNCHANGED_REPLY = 0;
     private static final long REPLACED_FLAG = 1;
     private static final long UNDATED_FLAG = 2;
+    private static final long UNDECIDED_REPLY = UNDATED_FLAG;
     private static final int FLAG_COUNT = 2;
 
     private final Selection selection;
@@ -58,8 +62,17 @@ public final class KeyReplacement extends JobUpdate {
         writer.writeLong(selection.startMicros());
     }
 
-    static Result decodeReply(long reply) {
-        return new Result(1, reply & REPLACED_FLAG, (reply >> FLAG_COUNT) * 1000, (reply & UNDATED_FLAG) == 0 ? 0 : 1);
+    static Result decodeReply(Key key, long reply) {
+        if (reply == UNDECIDED_REPLY) {
+            return new Result(1, 0, 0, 0, 1, List.of(key.toString()));
+        }
+        return new Result(
+                1,
+                reply & REPLACED_FLAG,
+                (reply >> FLAG_COUNT) * 1000,
+                (reply & UNDATED_FLAG) == 0 ? 0 : 1,
+                0,
+                List.of());
     }
 
     @Override
@@ -70,6 +83,20 @@ public final class KeyReplacement extends JobUpdate {
     @Override
     protected boolean isRepeated() {
         return selection.repeated();
+    }
+
+    /** A report whose event time the given times enclose is bad whenever it arrives. */
+    @Override
+    protected boolean mayWriteTwice(KeyState state) {
+        return selection.maxTimestampMicros() != Long.MAX_VALUE
+                && findChangedEventTimeMillis(state).stream()
+                        .anyMatch(timeMillis -> selection.isWithinBounds(timeMillis * 1000));
+    }
+
+    /** Any other task fails, and so is repeated. The command of release 0.7.0 marks no task, and would ignore this reply. */
+    @Override
+    protected UpdateResult createUndecidedResult() {
+        return selection.repeated() ? UpdateResult.ofNoChange(UNDECIDED_REPLY) : super.createUndecidedResult();
     }
 
     @Override

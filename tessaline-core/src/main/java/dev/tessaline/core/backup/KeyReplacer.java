@@ -16,7 +16,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,16 +41,37 @@ public final class KeyReplacer {
      *
      * @param latestReplacedMicros the highest floor of a replaced record; its key ignores reports up to that time
      * @param undatedCount the replaced keys that had no value and no write time, so that the selection's times did not apply
+     * @param undecidedCount the keys that were left because an earlier task may have written them before clients did
+     * @param undecidedKeys the first of those
      */
-    public record Result(long matchedCount, long replacedCount, long latestReplacedMicros, long undatedCount) {
-        public static final Result EMPTY = new Result(0, 0, 0, 0);
+    public record Result(
+            long matchedCount,
+            long replacedCount,
+            long latestReplacedMicros,
+            long undatedCount,
+            long undecidedCount,
+            List<String> undecidedKeys) {
+        private static final int MAX_LISTED_KEY_COUNT = 100;
+
+        public static final Result EMPTY = new Result(0, 0, 0, 0, 0, List.of());
+
+        public Result {
+            // A node of release 0.7.0 omits the list.
+            undecidedKeys = Objects.requireNonNullElse(undecidedKeys, List.of());
+        }
 
         public Result add(Result other) {
             return new Result(
                     matchedCount + other.matchedCount,
                     replacedCount + other.replacedCount,
                     Math.max(latestReplacedMicros, other.latestReplacedMicros),
-                    undatedCount + other.undatedCount);
+                    undatedCount + other.undatedCount,
+                    undecidedCount + other.undecidedCount,
+                    other.undecidedKeys.isEmpty()
+                            ? undecidedKeys
+                            : Stream.concat(undecidedKeys.stream(), other.undecidedKeys.stream())
+                                    .limit(MAX_LISTED_KEY_COUNT)
+                                    .toList());
         }
     }
 
@@ -160,7 +183,7 @@ public final class KeyReplacer {
                 key.ticket = JobUpdate.findTicket(result);
                 key.done = key.ticket == null;
                 if (key.done) {
-                    total = total.add(KeyReplacement.decodeReply(result.number()));
+                    total = total.add(KeyReplacement.decodeReply(key.record.key(), result.number()));
                 }
                 outcome.onComplete(null);
             };

@@ -83,6 +83,19 @@ public abstract class JobUpdate implements KeyUpdate, Encodable {
         return false;
     }
 
+    /** Returns whether the job must replace {@code state} even if that follows the write of an earlier task. */
+    protected boolean mayWriteTwice(KeyState state) {
+        return false;
+    }
+
+    /** Returns the result for a key that is left because the job may have written it already. */
+    protected UpdateResult createUndecidedResult() {
+        return UpdateResult.ofError(
+                ("key %s may or may not have been stored, and clients may have changed or deleted it since, so it was not written again; "
+                                + "check the key, since a repeated command replaces those changes")
+                        .formatted(key));
+    }
+
     @Override
     @SuppressWarnings("ReferenceEquality") // See planWrite.
     public final UpdateResult apply(KeyState state, UpdateTime time) {
@@ -116,11 +129,12 @@ public abstract class JobUpdate implements KeyUpdate, Encodable {
             }
         }
         if ((ticket != null && mayHideWrite(state, ticket.requestId()))
-                || (ticket == null && jobId != null && isRepeated() && mayHideWrite(state, jobId))) {
-            return UpdateResult.ofError(
-                    ("key %s may or may not have been stored, and clients may have changed or deleted it since, so it was not written again; "
-                                    + "check the key, since a repeated command replaces those changes")
-                            .formatted(key));
+                || (ticket == null
+                        && jobId != null
+                        && isRepeated()
+                        && !mayWriteTwice(state)
+                        && mayHideWrite(state, jobId))) {
+            return createUndecidedResult();
         }
         RequestId requestId = state.createRequestId(computeNonce(time.getMicros()), time);
         int conflictCount = ticket == null ? 0 : ticket.conflictCount() + 1;
@@ -218,9 +232,10 @@ public abstract class JobUpdate implements KeyUpdate, Encodable {
     private boolean mayHideWrite(KeyState state, RequestId requestId) {
         ChangeHistory history = state.getHistory();
         Version covered = history.coveredAbove();
-        // With a ticket, isOverwritten has judged the root.
+        // With a ticket, isOverwritten has judged the root. Every write of a job leaves a promise above its id.
         if ((ticket == null || !covered.equals(history.root()))
-                && covered.timestampMicros() >= requestId.timeMicros()) {
+                && covered.timestampMicros() >= requestId.timeMicros()
+                && state.getPromiseMicros() >= requestId.timeMicros()) {
             return true;
         }
         // Only a report can follow a purge with a lower timestamp, and a key that has held one is not purged.

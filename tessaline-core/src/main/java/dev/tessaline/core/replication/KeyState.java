@@ -29,8 +29,14 @@ public final class KeyState {
      * The read from which a state descends.
      *
      * @param highestTimestampMicros of the record and the replicated rounds
+     * @param promiseMicros of the highest promise in the quorum. It outlasts blind writes, and only a purge erases it.
      */
-    record Source(ChangeHistory history, long replicatedRound, long purgedRound, long highestTimestampMicros) {}
+    record Source(
+            ChangeHistory history,
+            long replicatedRound,
+            long purgedRound,
+            long highestTimestampMicros,
+            long promiseMicros) {}
 
     private KeyState(
             byte @Nullable [] value,
@@ -66,6 +72,20 @@ public final class KeyState {
 
     static KeyState of(
             @Nullable VersionedValue record, long replicatedRound, long purgedRound, long highestReplicatedRound) {
+        return of(
+                record,
+                replicatedRound,
+                purgedRound,
+                highestReplicatedRound,
+                record == null ? Version.NONE : record.extension().promise());
+    }
+
+    static KeyState of(
+            @Nullable VersionedValue record,
+            long replicatedRound,
+            long purgedRound,
+            long highestReplicatedRound,
+            Version promise) {
         VersionedValue base = record != null ? record : VersionedValue.createTombstone(Version.NONE);
         Version version = base.version();
         // Later writes may have been erased before a late purge stored this tombstone, so its history proves nothing.
@@ -76,7 +96,8 @@ public final class KeyState {
                 history,
                 replicatedRound,
                 purgedRound,
-                Math.max(highestReplicatedRound, version.withoutFlags().timestampMicros()));
+                Math.max(highestReplicatedRound, version.withoutFlags().timestampMicros()),
+                promise.timestampMicros());
         // A tombstone pending erasure has no floor, because another quorum may already find the key absent.
         return version.isPendingErasure()
                 ? new KeyState(null, ValueType.STRING, VersionedValue.NO_EXPIRY, WriteInfo.NONE, false, source)
@@ -245,6 +266,10 @@ public final class KeyState {
     public VersionedValue toRecord() {
         return new VersionedValue(
                 Version.NONE, value, getExpiresAtMillis(), new RecordExtension(Version.NONE, writeInfo, null, type));
+    }
+
+    long getPromiseMicros() {
+        return source.promiseMicros;
     }
 
     ChangeHistory getHistory() {

@@ -161,7 +161,7 @@ final class QueryResult {
 
     /** {@code base} is the immutable form of the latest record. */
     KeyState toKeyState(@Nullable VersionedValue base) {
-        return KeyState.of(base, sourceReplicatedRound, purgedRound, highestReplicatedRound);
+        return KeyState.of(base, sourceReplicatedRound, purgedRound, highestReplicatedRound, promise);
     }
 
     private static void dropPlaceholder(RecordBuffer record) {

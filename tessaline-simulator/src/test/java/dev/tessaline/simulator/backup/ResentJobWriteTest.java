@@ -8,13 +8,14 @@ import dev.tessaline.core.replication.ImportedRecord;
 import dev.tessaline.core.replication.UpdateResult;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.replication.command.Append;
-import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A job writes a key, misses the reply, and tries again after clients have changed the key. */
 class ResentJobWriteTest extends JobFixture {
@@ -76,12 +77,7 @@ class ResentJobWriteTest extends JobFixture {
         KeyReplacer.Selection selection = runFirstTask();
         String suffix = evictRequestIds();
 
-        Exception failure = cluster.runCommand(
-                "replace",
-                callback -> startReplacement(
-                        createValue("good"), selection.asRepeated(), Callback.of(_ -> {}, callback::onSuccess)));
-
-        assertThat(failure).hasMessageContaining(UNKNOWN_OUTCOME);
+        assertThat(replaceKey(selection.asRepeated()).undecidedKeys()).containsExactly("vehicle:1");
         assertThat(readAfterDelayedStores()).isEqualTo("good" + suffix);
     }
 
@@ -97,6 +93,30 @@ class ResentJobWriteTest extends JobFixture {
         replaceKey(selection.asRepeated());
 
         assertThat(readAfterDelayedStores()).isEqualTo("good");
+    }
+
+    @Test
+    void aRepeatedTaskReplacesAFutureReportThatItsPredecessorHasNotReached() {
+        sendReport(getTimeMillis() + 200_000, "bad");
+
+        replaceKey(
+                KeyReplacer.Selection.ALL.withStartTime(getTimeMillis() * 1000).asRepeated());
+
+        assertThat(readAfterDelayedStores()).isEqualTo("good");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, good", "false, report"})
+    void aRepeatedTaskReplacesAReportThatFollowsTheWriteOfItsPredecessorOnlyWithinItsTimes(
+            boolean hasTimes, String expected) {
+        long startMicros = runFirstTask().startMicros();
+        cluster.runFor(Duration.ofSeconds(5));
+        sendReport(getTimeMillis(), "report");
+
+        replaceKey(new KeyReplacer.Selection(
+                0, hasTimes ? startMicros + 60_000_000 : Long.MAX_VALUE, false, startMicros, true));
+
+        assertThat(readAfterDelayedStores()).isEqualTo(expected);
     }
 
     private KeyReplacer.Selection runFirstTask() {

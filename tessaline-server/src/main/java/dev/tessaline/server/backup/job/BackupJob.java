@@ -245,9 +245,10 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
         if (!acceptsUnknownWriteTimes) {
             timeChecks.checkWriteTimesKnown();
         }
-        if (selection.dryRun() || selection.maxTimestampMicros() == Long.MAX_VALUE) {
+        if (selection.dryRun()) {
             return replaceKeys(cluster, backup, pattern, selection);
         }
+        // A purge would erase the time of a DEL, and the write that a repeated task looks for.
         try (var _ = new PurgeSuspension(cluster)) {
             return replaceKeys(cluster, backup, pattern, selection);
         }
@@ -266,9 +267,19 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
         var phase = new SingleCopyPhase(
                 cluster, new TaskTemplate(Task.Kind.REPLACE, location, backup, pattern, selection), backup::getPartEnd);
         new PhaseRunner(cluster, phase, progress).runUntilDone(selection.dryRun() ? "comparing" : "restoring");
-        return phase.getResults().stream()
+        KeyReplacer.Result result = phase.getResults().stream()
                 .map(TaskStatus.Result::replacements)
                 .reduce(KeyReplacer.Result.EMPTY, KeyReplacer.Result::add);
+        if (result.undecidedCount() > 0) {
+            throw new JobException(
+                    ("a task was repeated, and %d keys may or may not have been restored before clients changed them, so they were left; all others are restored. "
+                                    + "Check them, since a repeated command replaces those changes. The first %d:%n  %s")
+                            .formatted(
+                                    result.undecidedCount(),
+                                    result.undecidedKeys().size(),
+                                    String.join("\n  ", result.undecidedKeys())));
+        }
+        return result;
     }
 
     private static void awaitMerges(BackupCluster cluster, RestoreControl control, Consumer<String> waitListener)
