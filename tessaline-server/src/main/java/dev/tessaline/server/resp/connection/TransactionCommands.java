@@ -174,6 +174,7 @@ public final class TransactionCommands {
         watch.incomplete = true;
         Key key = parseKey(request);
         if (hasSecondKey(request) || !tryBindKey(request, key)) {
+            watch.failIfAbandoned(request.getArrivalNanos());
             throw createSecondKeyError();
         }
         watch.incomplete = wasIncomplete;
@@ -186,6 +187,7 @@ public final class TransactionCommands {
         // A pipelined EXEC needs the revision.
         connection.addBarrier(submitUpdate(request, key, ReadKey.REVISION, 0, (operation, _) -> {
             watch.revision = Revision.decode(createReader(operation.getUpdateResult()));
+            watch.revisionNanos = connection.getSliceNanos();
             return Reply.OK;
         }));
     }

@@ -47,7 +47,20 @@ public final class TransactionState {
         /** When the last WATCH was answered. */
         public long replyNanos;
 
+        /** When {@code revision} was read. */
+        public long revisionNanos;
+
         private boolean keyUsed;
+
+        /**
+         * Lets the next WATCH replace this one if it is old. Call it after refusing a further key: that caller sends no
+         * UNWATCH, so a watch without a caller would refuse all other keys for good.
+         */
+        public void failIfAbandoned(long nowNanos) {
+            if (nowNanos - revisionNanos >= FAILED_WATCH_TIMEOUT_NANOS) {
+                revision = null;
+            }
+        }
     }
 
     public boolean isOpen() {
@@ -82,7 +95,7 @@ public final class TransactionState {
 
     /** Returns false if the block or the WATCH already has another key. A failed WATCH of another key ends instead. */
     public boolean tryBindKey(Key newKey) {
-        if (hasFailedWatch() && steps.isEmpty() && key != null && !key.equals(newKey)) {
+        if (hasFailedWatch() && !hasFailed() && steps.isEmpty() && key != null && !key.equals(newKey)) {
             endWatch();
             key = null;
         }
