@@ -113,9 +113,12 @@ public final class Proxy {
                 .map(Member::rack)
                 .distinct()
                 .count();
-        return upRackCount < 2
-                ? Optional.of("no quorum: fewer than two racks have a node that is UP")
-                : Optional.empty();
+        if (upRackCount < 2) {
+            return Optional.of("no quorum: fewer than two racks have a node that is UP");
+        }
+        return clock.reachesTwoRacks()
+                ? Optional.empty()
+                : Optional.of("no quorum: fewer than two racks answer this proxy");
     }
 
     public ClusterView getClusterView() {

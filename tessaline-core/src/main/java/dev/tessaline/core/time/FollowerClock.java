@@ -34,6 +34,9 @@ public final class FollowerClock extends PolledClock {
     /** Bounds the polls that thousands of proxies send to a cluster without an exact time. */
     private static final long MAX_RETRY_DELAY_MILLIS = 400;
 
+    /** One failed round may have chosen a node that has just died. */
+    private static final int MAX_FAILED_ROUND_COUNT = 5;
+
     /** TCP loses a request only with its connection, so earlier repetitions would just add to a node's overload. */
     private static final List<Duration> ATTEMPT_TIMEOUTS =
             Stream.of(250, 500, 800).map(Duration::ofMillis).toList();
@@ -47,6 +50,7 @@ public final class FollowerClock extends PolledClock {
 
     private Runnable roundListener = () -> {};
     private long retryDelayMillis;
+    private int failedRoundCount;
 
     /** The possible offsets of a node's time from the local monotonic clock. A delay only widens them. */
     private record Sample(NodeId node, boolean exact, TimeBounds offsets) {}
@@ -62,6 +66,11 @@ public final class FollowerClock extends PolledClock {
     public void start(Runnable listener) {
         roundListener = listener;
         startRound();
+    }
+
+    /** Returns false once several rounds in a row have had answers from fewer than two racks. */
+    public boolean reachesTwoRacks() {
+        return failedRoundCount <= MAX_FAILED_ROUND_COUNT;
     }
 
     /** While the time is unknown, this is the last estimate. */
@@ -89,6 +98,7 @@ public final class FollowerClock extends PolledClock {
             @Override
             public void onComplete(List<MemberPoll.Response<TimeBounds>> responses) {
                 List<Sample> samples = createSamples(responses);
+                failedRoundCount = samples.size() < 2 ? failedRoundCount + 1 : 0;
                 TimeEstimate estimate = computeEstimate(samples);
                 publishEstimate(estimate, startMicros, wallOffsetMicros, checkedPeerOffsets);
                 scheduleNextRound(samples, estimate.bounds());

@@ -209,6 +209,22 @@ class ProxyTest {
     }
 
     @Test
+    void isNotReadyWhileItIsCutOffFromTwoRacks() {
+        startProxy(false);
+        NetworkRule cut = cluster.getNetwork()
+                .drop(packet -> packet.involvesHost(proxy.getHost())
+                        && cluster.getNodes().getActiveNodes().stream()
+                                .anyMatch(node -> node.getRack() != 0 && packet.involvesHost(node.getHost())));
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(proxy.getProxy().findReadinessProblem()).isPresent();
+
+        cut.remove();
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(proxy.getProxy().findReadinessProblem()).isEmpty();
+    }
+
+    @Test
     void isNotReadyWithoutMembers() {
         startProxy(false);
         NetworkRule cut = cluster.getNetwork().partition(List.of(proxy.getHost()));
