@@ -24,4 +24,6 @@ The watchdog counts its own checks, so a pause of the process is no failure. A r
 
 **Cost.** The replacement begins after two delays, ten minutes by default, or after three if the node can still start. After a storage outage of over five minutes, the nodes need their supervisor to restart them, and have no restart proof.
 
+**Still open.** Any successful write restarts the count. A disk on which only some writes fail can so keep its node running, which then reports `DISK_REFUSES_WRITES` from time to time.
+
 **Tests.** `IoErrorTest`, cases `FAILED_DISK` and `HUNG_DISK`, and `DiskFailureBackoffTest`.

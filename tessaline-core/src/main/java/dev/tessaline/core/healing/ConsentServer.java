@@ -34,6 +34,7 @@ final class ConsentServer {
 
     static final int MAX_DISK_USAGE_PERCENT = 80;
 
+    static final String ALREADY_EXCLUDED_REFUSAL = "the node is already excluded in its view";
     static final String NO_SHARED_RANGE_REFUSAL = "it does not vote on the node's ranges";
 
     private final HealingContext context;
@@ -119,6 +120,9 @@ final class ConsentServer {
         Member subject = context.membership().getMember(request.subjectId);
         if (subject != null && (request.action == Action.REMOVE || request.action == Action.REMOVE_WITNESS)) {
             return answerRemoval(subject, request.action);
+        }
+        if (subject != null && subject.state().isStandby()) {
+            return Reply.refuse(ALREADY_EXCLUDED_REFUSAL);
         }
         if (subject == null || !policy.isSubject(subject)) {
             return Reply.refuse("the node is not DOWN in its view");

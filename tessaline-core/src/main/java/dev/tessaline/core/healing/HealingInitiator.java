@@ -221,7 +221,13 @@ final class HealingInitiator {
                         releaseTokensIfPersistent("healing of %s is no longer due".formatted(predecessor.name()));
                     }
                 },
-                this::releaseTokensIfPersistent);
+                refusal -> {
+                    // The spare that has excluded it may be releasing the tokens in favour of this one.
+                    if (refusal.endsWith(ConsentServer.ALREADY_EXCLUDED_REFUSAL)) {
+                        releaseCheckCount = 0;
+                    }
+                    releaseTokensIfPersistent(refusal);
+                });
     }
 
     /** The tokens stay here until another member takes them, so the rebuild goes on if space is freed first. */

@@ -229,7 +229,7 @@ public final class OwnershipScenario {
     }
 
     /** Matches the gossip and heartbeats that {@code node} sends or receives. */
-    static Predicate<Packet> matchGossip(SimulatedNode node) {
+    public static Predicate<Packet> matchGossip(SimulatedNode node) {
         return packet -> packet.involvesHost(node.getHost())
                 && packet.lane() == Lane.DATAGRAM
                 && packet.requestType() >= FIRST_GOSSIP_MESSAGE_TYPE

@@ -35,6 +35,7 @@ import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,6 +52,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class SpareReplacementTest {
     private static final int COMPARE_RANKS_TYPE = 9;
+    private static final int HEARTBEAT_TYPE = 32;
 
     enum Step {
         ANNOUNCED,
@@ -599,6 +601,53 @@ class SpareReplacementTest {
 
         assertThat(spares.stream().map(spare -> spare.getMember().state()))
                 .containsExactlyInAnyOrder(NodeState.NORMAL, NodeState.SPARE);
+    }
+
+    /** The loser of the tokens excludes the node, and gossip does not tell the winner. */
+    @Test
+    void competingSparesDoNotBothReleaseTheTokens() {
+        HealingScenario scenario = new HealingScenario(3);
+        List<SimulatedNode> spares = Stream.of(scenario.addSpare(0), scenario.addSpare(0))
+                .sorted(Comparator.comparing(SimulatedNode::getId))
+                .toList();
+        SimulatedNode winner = spares.getFirst();
+        SimulatedNode loser = spares.getLast();
+        NetworkRule consentBlock = scenario.cluster
+                .getNetwork()
+                .drop(packet -> packet.lane() == Lane.CONTROL
+                        && spares.stream().map(SimulatedNode::getHost).anyMatch(packet::involvesHost));
+        scenario.ownerA.retire();
+        scenario.cluster.runFor(DELAY.multipliedBy(3));
+        NetworkRule loserGossipBlock = blockGossipTo(scenario, loser);
+        NetworkRule winnerGossipBlock = blockGossipTo(scenario, winner);
+        consentBlock.remove();
+        scenario.cluster.runUntil(
+                "both have the tokens",
+                () -> spares.stream().allMatch(spare -> spare.getMember().isSuccessor()));
+        NetworkRule winnerConsentBlock = scenario.cluster
+                .getNetwork()
+                .drop(packet -> packet.lane() == Lane.CONTROL && packet.involvesHost(winner.getHost()));
+        scenario.cluster.runUntil(
+                "the exclusion",
+                () -> getState(scenario.ownerB, scenario.ownerA) == NodeState.OUT
+                        && getState(scenario.ownerC, scenario.ownerA) == NodeState.OUT);
+        winnerConsentBlock.remove();
+        loserGossipBlock.remove();
+        scenario.cluster.runUntil(
+                "the loser releases the tokens", () -> !loser.getMember().isSuccessor());
+        scenario.cluster.runFor(DELAY);
+
+        assertThat(winner.getMember().isSuccessor()).isTrue();
+
+        winnerGossipBlock.remove();
+        scenario.verifyFinalState();
+    }
+
+    private static NetworkRule blockGossipTo(HealingScenario scenario, SimulatedNode node) {
+        return scenario.cluster
+                .getNetwork()
+                .drop(OwnershipScenario.matchGossip(node)
+                        .and(packet -> packet.destination().equals(node.getHost()) && packet.type() != HEARTBEAT_TYPE));
     }
 
     @ParameterizedTest
