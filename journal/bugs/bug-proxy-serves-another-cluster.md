@@ -9,7 +9,7 @@
 **Fix.**
 
 - `ClusterSelector` needs most seeds for one cluster, or two and no contradiction. A seed that the first reply lists as an UP member counts without being asked, so a normal start still takes one request. A silent seed counts if it is a member, so one dead seed of two blocks no start.
-- From feature level 6 the view has the cluster's name, which `--cluster-name` is compared with.
+- From feature level 6 the view has the cluster's name, which `--cluster-name` is compared with. A proxy that started below that level exits with 2 if the name then differs; a model tester found that it first kept serving.
 - If no member has answered for 10 s and the same rule confirms another cluster of the same name, the process builds a new proxy. All connections close, so no watch or clock outlives its cluster.
 - For that, a proxy's control connections name no cluster in their handshake. Each message still does, and the dispatcher drops all but the request for the view.
 - A node no longer records a proxy of another cluster. It had listed it in `status`, and would have let it hold back the feature level.

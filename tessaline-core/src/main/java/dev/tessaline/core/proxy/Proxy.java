@@ -199,6 +199,11 @@ public final class Proxy {
                             "no member of cluster %016x answers, and the seeds belong to cluster %016x, which has the same name"
                                     .formatted(localProcess.getClusterId(), identity.clusterId()));
                 }
+                // A cluster that was adopted below feature level 6 names itself only now.
+                if (isMember && hasOtherName(reply)) {
+                    listener.onRejection(describeOtherName(source, reply));
+                    return false;
+                }
                 return isMember;
             }
             if (!isIntendedCluster(source, reply)) {
@@ -226,14 +231,11 @@ public final class Proxy {
 
         /** Below feature level 6 a cluster does not send its name, so the seeds decide. */
         private boolean isIntendedCluster(NodeAddress source, ViewReply reply) {
-            String actualName = reply.cluster().clusterName();
-            if (settings.clusterName() != null && actualName != null) {
-                if (!actualName.equals(settings.clusterName())) {
-                    reportStartProblem(
-                            "--cluster-name is '%s', but the cluster of %s has the name '%s'; correct --cluster-name or --seeds"
-                                    .formatted(settings.clusterName(), source, actualName));
-                    return false;
-                }
+            if (hasOtherName(reply)) {
+                reportStartProblem(describeOtherName(source, reply));
+                return false;
+            }
+            if (settings.clusterName() != null && reply.cluster().clusterName() != null) {
                 return true;
             }
             boolean confirmed = selector.isConfirmed(reply);
@@ -243,6 +245,16 @@ public final class Proxy {
                                 .formatted(selector.describeAnswers()));
             }
             return confirmed;
+        }
+
+        private boolean hasOtherName(ViewReply reply) {
+            String actualName = reply.cluster().clusterName();
+            return settings.clusterName() != null && actualName != null && !actualName.equals(settings.clusterName());
+        }
+
+        private String describeOtherName(NodeAddress source, ViewReply reply) {
+            return "--cluster-name is '%s', but the cluster of %s has the name '%s'; correct --cluster-name or --seeds"
+                    .formatted(settings.clusterName(), source, reply.cluster().clusterName());
         }
 
         private void reportStartProblem(String problem) {

@@ -1,7 +1,9 @@
 package dev.tessaline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.TokenScheme;
@@ -96,6 +98,27 @@ class ProxyClusterChoiceTest {
         cluster.runFor(Duration.ofMinutes(1));
 
         assertThat(proxy.isClusterReplaced()).isFalse();
+    }
+
+    /** The nodes send their name only from feature level 6. */
+    @Test
+    void stopsOnceAnUpgradeShowsThatItsClusterHasAnotherName() {
+        intendedNodes.forEach(node -> node.getHost().setSupportedLevel(FeatureLevel.LEVEL_5));
+        createCluster("staging", intendedNodes);
+        proxy.setClusterName("fleet");
+        startProxy("a1", "b1", "c1");
+        assertServesIntendedCluster();
+
+        assertThatThrownBy(() -> {
+                    for (SimulatedNode node : intendedNodes) {
+                        node.crash();
+                        node.getHost().setSupportedLevel(FeatureLevel.LATEST);
+                        node.start();
+                        cluster.runFor(Duration.ofSeconds(10));
+                    }
+                    cluster.runFor(Duration.ofMinutes(1));
+                })
+                .hasStackTraceContaining("--cluster-name is 'fleet'");
     }
 
     private void startProxy(String... seedNames) {
