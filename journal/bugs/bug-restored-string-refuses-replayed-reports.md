@@ -19,6 +19,7 @@ The id has a kind that no other floor has, and sorts above every report, so a no
 
 **What remains.** A field of a hash has no such room, so a restored field from `HSET` still refuses an imported report from before the restore. The manual says to `HDEL` it first.
 `aRestoredFieldYieldsToAnImportedReportFromAfterItsHset` is expected to fail. A fix needs a new encoding of hashes.
+A later restore of the whole cluster resets the write id of the floor, so a replay must precede the backup that it loads.
 
 **Cost.** None.
 
