@@ -10,10 +10,11 @@
 `export` now treats the cursor as opaque, and ends a range at the first key beyond it.
 
 **Why it waits for the level.** A client may continue a scan at another node. A node of 0.7.0 would take a short cursor for the start of the ring, and repeat keys.
-A cursor from before the raise keeps its form, and is misread only if it lies in the first 2^-20 of the ring. That is why the cursor has 44 bits, not 53. Fewer would put many keys of one hash tag into a block.
+The first fix also *read* a cursor by the local level. A model tester of that fix showed that a proxy which learned the level 0.6 s later restarted the scan. Now the size alone tells the form, and no node returns a long cursor below 2^44.
+A cursor that changes between releases is then misread only in the first 2^-20 of the ring. That is why the cursor has 44 bits, not 53. Fewer would put many keys of one hash tag into a block.
 
 **Rejected.** Rounding the 64-bit cursor to what a double can hold still overflows a signed integer. A signed cursor breaks the libraries that parse it as unsigned.
 
 **Cost.** The `export` of 0.7.0 stays correct, but one of its connections scans the whole ring.
 
-**Tests.** In `RespServerTest`: `scanIsCompleteForAClientThatReadsItsCursorAsADouble` and `scanFromBeforeLevel6ContinuesAfterTheRaise`.
+**Tests.** In `RespServerTest`: `scanIsCompleteForAClientThatReadsItsCursorAsADouble`, `serverThatHasNotLearnedLevel6ContinuesAShortCursor` and `scanFromBeforeLevel6ContinuesAfterTheRaise`.

@@ -362,7 +362,9 @@ class RedisImportIT {
             IntStream.range(0, 900).forEach(index -> source.set("cached:" + index, "v".repeat(8000)));
             Matcher usedBytes = Pattern.compile("used_memory:(\\d+)").matcher(source.info("memory"));
             assertThat(usedBytes.find()).isTrue();
-            source.configSet("maxmemory", Long.toString(Long.parseLong(usedBytes.group(1)) + (1 << 20)));
+            source.configSet("maxmemory", Long.toString(Long.parseLong(usedBytes.group(1)) + (1 << 19)));
+            importFrom(port).assertFailure(1, "reading it would make it evict keys");
+            source.configSet("maxmemory", Long.toString(Long.parseLong(usedBytes.group(1)) + (3 << 19)));
 
             assertThat(importFrom(port).errors()).contains("Imported 900 keys");
 

@@ -16,8 +16,8 @@ public final class RedisImporter implements RedisKeyReader.Receiver {
 
     private static final int MAX_WINDOW_BYTES = 4 << 20;
 
-    /** A client's fixed reply buffer has this size, so such a window makes the source allocate nothing. */
-    private static final int MIN_WINDOW_BYTES = 16 << 10;
+    /** A page of a scan and its pipelines took up to 370 KB in the source, beside the values. */
+    private static final int MIN_FREE_BYTES = 1 << 20;
 
     private final ParallelPipelines writers;
     private final OutputStream skippedKeys;
@@ -41,8 +41,8 @@ public final class RedisImporter implements RedisKeyReader.Receiver {
             long evictedKeyCount = 0;
             for (String server : topology.servers()) {
                 try (var connection = new RedisConnection(source, server)) {
-                    warnOfOtherDatabases(source, connection, progress);
                     evictedKeyCount -= fetchEvictedKeyCount(connection);
+                    warnOfOtherDatabases(source, connection, progress);
                     new RedisKeyReader(connection, fetchWindowBytes(connection), clusterTime::getTimeMillis, importer)
                             .readKeys(source.keyPattern());
                     evictedKeyCount += fetchEvictedKeyCount(connection);
@@ -76,7 +76,12 @@ public final class RedisImporter implements RedisKeyReader.Receiver {
             return MAX_WINDOW_BYTES;
         }
         long freeBytes = maxBytes - Long.parseLong(memory.getOrDefault("used_memory", "0"));
-        return Math.clamp(freeBytes / 4, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        if (freeBytes < MIN_FREE_BYTES) {
+            throw new IOException(
+                    "%s is at its maxmemory of %d bytes, so reading it would make it evict keys; raise that by 16 MB, or set maxmemory-policy to noeviction"
+                            .formatted(connection.getAddress(), maxBytes));
+        }
+        return Math.min(freeBytes / 4, MAX_WINDOW_BYTES);
     }
 
     private static long fetchEvictedKeyCount(RedisConnection connection) throws IOException {

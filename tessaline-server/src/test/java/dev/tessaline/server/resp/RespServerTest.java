@@ -113,6 +113,19 @@ class RespServerTest {
                 .isEqualTo(KeyTokens.computeToken(found.get(19).getBytes(StandardCharsets.UTF_8)) + 1);
     }
 
+    @Test
+    void serverThatHasNotLearnedLevel6ContinuesAShortCursor() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        List<String> keys = storeScannedKeys(client);
+
+        List<String> found = scanKeys(client, 20, cursor -> {
+            server.service.featureLevel = FeatureLevel.LEVEL_5;
+            return cursor;
+        });
+
+        assertThat(found).containsExactlyInAnyOrderElementsOf(keys);
+    }
+
     private static List<String> storeScannedKeys(Client client) throws IOException {
         List<String> keys = IntStream.range(0, 200)
                 .mapToObj(index -> (index % 2 == 0 ? "{depot}" : "key") + index)
