@@ -19,7 +19,7 @@
 - Asking only about the dead node's ranges. An OUT member has no tokens that would name them.
 - Letting each reply name the owners in its descriptor. That needs a new format, and a second poll all the same.
 
-**What the seeds found.** A claimant that reboots in that state has no proof, so it cannot consent. It now asks for `confirm-disk`.
+**What the seeds found.** A claimant that reboots in that state has no proof, so it cannot consent. It now asks for `confirm-disk`. And the waiting claimant held a concurrency limit of 1, so a rebuild that shares ranges with the dead node no longer counts; the witnesses refuse while it still transfers.
 
 **Cost.** The automatic removal needs feature level 6, and waits while any range of the two other racks lacks its copy. A rack of two nodes that is down for over an hour is now replaced if it has spares.
 

@@ -192,16 +192,22 @@ final class HealingPolicy {
                 : null;
     }
 
-    /** A rebuild that waits for ranges of {@code subject} ends only after its exclusion. The token map shows only some such waits. */
+    /**
+     * A rebuild that waits for {@code subject} ends only after its exclusion. In another rack it waits for a witness, and the consent
+     * then tells whether its transfers have ended. In the same rack, the token map shows only some such waits.
+     */
     private boolean mayAwait(Member successor, Member subject) {
-        return successor.rack() == subject.rack()
-                && (context.peers()
-                                        .getDownDuration(subject.id())
-                                        .compareTo(context.settings().getLimitTimeout())
-                                >= 0
-                        || membership.getTokenMap().getPendingRanges().stream()
-                                .anyMatch(pending -> pending.source().equals(subject.id())
-                                        && pending.target().equals(successor.id())));
+        TokenMap tokenMap = membership.getTokenMap();
+        if (successor.rack() != subject.rack()) {
+            return tokenMap.getTokenRanges(successor.id()).intersects(findRanges(subject));
+        }
+        return context.peers()
+                                .getDownDuration(subject.id())
+                                .compareTo(context.settings().getLimitTimeout())
+                        >= 0
+                || tokenMap.getPendingRanges().stream()
+                        .anyMatch(pending -> pending.source().equals(subject.id())
+                                && pending.target().equals(successor.id()));
     }
 
     private static boolean precedes(Member successor, Member subject) {

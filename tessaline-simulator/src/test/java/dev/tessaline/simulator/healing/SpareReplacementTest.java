@@ -264,9 +264,11 @@ class SpareReplacementTest {
                 .toList();
     }
 
-    @Test
-    void witnessThatDiesBeforeItAcceptsTheEntryOfTheSpareIsHealed() {
-        HealingScenario scenario = new HealingScenario(3);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void witnessThatDiesBeforeItAcceptsTheEntryOfTheSpareIsHealed(int concurrencyLimit) {
+        HealingScenario scenario = new HealingScenario(
+                3, TokenScheme.GROUPED, new HealingSettings(DELAY, STOP_DELAY, REMOVAL_DELAY, concurrencyLimit, 3));
         SimulatedNode secondSpare = scenario.addSpare(1);
 
         killWitnessOfFinishedTakeover(scenario);
