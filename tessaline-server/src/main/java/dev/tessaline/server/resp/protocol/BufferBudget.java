@@ -323,6 +323,11 @@ public final class BufferBudget {
             long maxOtherBytes = priority == Priority.PIPELINED
                     ? maxBytes - ownBytes - Math.min(HEADROOM_FACTOR * ownBytes, 3 * maxBytes / 8)
                     : Math.max(maxBytes / 8, maxBytes - ownBytes - Math.min(ownBytes, maxBytes / 8));
+            if (priority == Priority.RUNNING && ownClaimedBytes > 0) {
+                // The commands that fill the main pool may be waiting for the key of this operation.
+                long unusedBypassBytes = maxBytes / BYPASS_POOL_DIVISOR - bypassPoolBytes.get();
+                maxOtherBytes = Math.max(maxOtherBytes, maxBytes + unusedBypassBytes - ownBytes);
+            }
             long otherClaimedBytes = priority == Priority.RUNNING ? 0 : claimedBytes.get() - ownClaimedBytes;
             if (tryAdd(mainPoolBytes, byteCount, maxOtherBytes + mainBytes - otherClaimedBytes)) {
                 recordMainBytes(byteCount);

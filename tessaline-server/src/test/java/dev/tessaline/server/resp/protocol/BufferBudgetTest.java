@@ -40,6 +40,18 @@ class BufferBudgetTest {
                 .isTrue();
     }
 
+    @Test
+    void runningOperationWithAClaimUsesTheSpaceOfTheBypassPool() {
+        budget.openAccount(() -> {}).reserve(MAX_BYTES);
+        Account running = budget.openAccount(() -> {});
+        assertThat(running.tryReserve(MAX_BYTES / 8, Priority.RUNNING)).isFalse();
+
+        running.changeClaim(0, (int) (MAX_BYTES / 8));
+
+        assertThat(running.tryReserve(MAX_BYTES / 8, Priority.RUNNING)).isTrue();
+        assertThat(running.tryReserve(MAX_BYTES / 4, Priority.RUNNING)).isFalse();
+    }
+
     /** Each command holds a part of its arguments, and waits twice: for the rest of them, and for its reply. */
     @Test
     void commandThatHasExceededTheBudgetFinishesBeforeAnotherMay() {
