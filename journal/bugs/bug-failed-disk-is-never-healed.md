@@ -24,6 +24,7 @@ The watchdog counts its own checks, so a pause of the process is no failure. A r
 
 **Cost.** The replacement begins after two delays, ten minutes by default, or after three if the node can still start. After a storage outage of over five minutes, the nodes need their supervisor to restart them, and have no restart proof.
 
-**Still open.** Any successful write restarts the count. A disk on which only some writes fail can so keep its node running, which then reports `DISK_REFUSES_WRITES` from time to time.
+**Two more gaps** came from that tester's leads. The empty frame with which storage retries can succeed between failed writes, and so restarted the count; a failure now ends only after 10 s without one.
+And a node that gets SIGTERM while its disk fails no longer announces its stop, which would delay healing by an hour.
 
-**Tests.** `IoErrorTest`, cases `FAILED_DISK` and `HUNG_DISK`, and `DiskFailureBackoffTest`.
+**Tests.** `IoErrorTest`, cases `FAILED_DISK` `HUNG_DISK` and `FAILED_DISK_THAT_TAKES_SMALL_WRITES`, and `DiskFailureBackoffTest`.

@@ -10,6 +10,6 @@
 
 **Rejected.** The node could remember that `records/` was a volume, and refuse to start without one. That would cover other supervisors too, but a failed volume would then keep the node from rebuilding on its remaining disk, which the manual promises.
 
-**Cost.** If the mount fails, the unit does not start, and healing replaces the node. By its manual, systemd also stops the node when such a mount vanishes. That is an announced stop, so healing then waits for an hour.
+**Cost.** If the mount fails, the unit does not start, and healing replaces the node. By its manual, systemd also stops the node when such a mount vanishes. If a write has failed by then, the node does not announce that stop. An idle node does, so healing then waits for an hour.
 
 **Test.** `SystemdUnitIT.waitsForTheVolumesWithinTheDataDirectory`.

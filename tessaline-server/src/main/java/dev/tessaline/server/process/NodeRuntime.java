@@ -208,7 +208,10 @@ final class NodeRuntime {
      */
     void drain(boolean hasLeft) throws InterruptedException {
         httpRoutes.startDraining();
-        loops.getControlLoop().execute(node::announceStop);
+        // An announced stop delays healing by an hour. systemd also stops a node whose volume has vanished.
+        if (!storage.isDiskFailing()) {
+            loops.getControlLoop().execute(node::announceStop);
+        }
         respServer.redirectClusterClients(hasLeft);
         respServer.drain(CLIENT_DRAIN_TIMEOUT);
         long deadlineNanos = System.nanoTime() + CLIENT_DRAIN_TIMEOUT.toNanos();

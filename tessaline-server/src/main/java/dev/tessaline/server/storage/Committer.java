@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntUnaryOperator;
@@ -71,6 +72,8 @@ final class Committer implements AutoCloseable {
 
     private final AtomicInteger metadataCommitAge = new AtomicInteger(NOT_COMMITTING);
 
+    private final AtomicBoolean failedSinceCheck = new AtomicBoolean();
+
     Committer(
             DataDirectory directory,
             Databases databases,
@@ -104,6 +107,16 @@ final class Committer implements AutoCloseable {
                 && !health.getSpace().isFull()
                 && !health.hasUnreadableBlock()
                 && health.isReadable();
+    }
+
+    /** Returns whether the disk refuses writes or reads for another reason than a lack of space. */
+    boolean isDiskFailing() {
+        return !isDiskWritable() && !health.getSpace().isFull();
+    }
+
+    /** Returns whether a commit has failed since the previous call, for another reason than a lack of space. For one thread. */
+    boolean checkFailed() {
+        return failedSinceCheck.getAndSet(false);
     }
 
     /** Returns whether a commit has been running since the previous call. For one thread. */
@@ -258,6 +271,7 @@ final class Committer implements AutoCloseable {
             }
             retryTimeNanos = System.nanoTime() + RETRY_DELAY_NANOS;
             lastFailure = failure;
+            failedSinceCheck.set(true);
             return failure;
         } finally {
             age.setRelease(NOT_COMMITTING);

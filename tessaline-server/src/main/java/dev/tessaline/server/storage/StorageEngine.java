@@ -193,6 +193,11 @@ public final class StorageEngine implements Closeable {
                 TimeUnit.MILLISECONDS);
     }
 
+    /** Returns whether the disk refuses writes or reads, although it is not full. */
+    public boolean isDiskFailing() {
+        return backend.committer().isDiskFailing();
+    }
+
     public RecordStore openSession(EventLoop loop) {
         return new StorageSession(loop, backend);
     }

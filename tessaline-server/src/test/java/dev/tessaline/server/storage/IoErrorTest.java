@@ -10,7 +10,6 @@ import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.StorageException;
 import dev.tessaline.server.storage.cold.ColdStore;
 import dev.tessaline.server.storage.cold.TableSalvage;
-import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import java.io.IOException;
@@ -54,6 +53,7 @@ class IoErrorTest {
         UNREADABLE_TABLES_AT_A_START,
         UNREADABLE_TABLES_WHILE_RUNNING,
         FAILED_DISK,
+        FAILED_DISK_THAT_TAKES_SMALL_WRITES,
         HUNG_DISK,
         ONE_OF_MANY_TABLES_CANNOT_BE_OPENED
     }
@@ -93,6 +93,7 @@ class IoErrorTest {
                 case UNREADABLE_TABLES_WHILE_RUNNING -> child.failTablesWhileRunning();
                 case FAILED_DISK -> child.failDisk("write");
                 case HUNG_DISK -> child.failDisk("hang");
+                case FAILED_DISK_THAT_TAKES_SMALL_WRITES -> child.failLargeWrites();
             }
         }
 
@@ -152,11 +153,12 @@ class IoErrorTest {
                 cold.compact(TokenRange.ALL);
             }
             Path file = TestFiles.findLargestFile(tables, suffix);
-            TestFiles.invertByte(file, Files.size(file) / 2);
+            try (var store = new TestStore(dataDirectory)) {
+                TestFiles.invertByte(file, Files.size(file) / 2);
+                assertThatThrownBy(store::scanAll).hasCauseInstanceOf(StorageException.class);
+            }
             Files.writeString(ruleFile, "flaky %s %d 0".formatted(suffix, successfulReadCount));
             try (DataDirectory files = DataDirectory.open(dataDirectory)) {
-                files.writeDamageReport(
-                        new CorruptionException(tables, "block checksum mismatch in " + file.getFileName()));
                 assertThat(TableSalvage.trySalvage(files, TestStore.SMALL, maxCopyBytes))
                         .isTrue();
             } catch (IOException e) {
@@ -214,6 +216,7 @@ class IoErrorTest {
                 store.engine.watchDisk(Duration.ofSeconds(2), failure::complete);
                 Thread.sleep(3000);
                 assertThat(failure).isNotDone();
+                assertThat(store.engine.isDiskFailing()).isFalse();
 
                 Files.writeString(ruleFile, operation + " ring.log" + ALL_BLOCKS);
                 var _ = CompletableFuture.runAsync(() -> store.writeAll(RECORDS));
@@ -222,6 +225,23 @@ class IoErrorTest {
                 } finally {
                     Files.delete(ruleFile);
                 }
+            }
+        }
+
+        /** The empty frame with which storage retries ends before the bad block, so it succeeds. */
+        private void failLargeWrites() throws Exception {
+            var failure = new CompletableFuture<StorageException>();
+            try (var store = new TestStore(dataDirectory)) {
+                store.engine.watchDisk(Duration.ofSeconds(4), failure::complete);
+                Files.writeString(ruleFile, "write ring.log 300000 300000");
+                for (int attempt = 0; attempt < 8 && !failure.isDone(); attempt++) {
+                    assertThatThrownBy(() -> store.writeAll(TestStore.createRecords(0, 1, 400_000)))
+                            .hasMessageContaining("Input/output error");
+                    store.waitUntilWritable(true);
+                    Thread.sleep(1200);
+                }
+                Files.delete(ruleFile);
+                assertThat(failure).isDone();
             }
         }
 
