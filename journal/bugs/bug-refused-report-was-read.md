@@ -24,5 +24,6 @@ The data loop then remembers the key, and queries before its next report, which 
 **Cost.** No format changed. A late report of a key whose proposal is over 4 s ahead, as after a future report and a `DEL`, waits for the third replica too.
 
 **What remains.** If the network duplicates a store and loses the reply to its first copy, the coordinator cannot know that. It also takes the wrong write between the two copies, on the only replica that had the report.
+A replica would have to remember every report that it has held. `ProposalRetryTest` has the case, expected to fail.
 
 **Tests.** Three in `ProposalRetryTest`. The checker again requires that a refused call has no effect.

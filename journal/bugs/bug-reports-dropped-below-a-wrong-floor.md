@@ -13,6 +13,6 @@ The second bug also occurs in the other order, where the wrong write does not ra
 
 **Cost.** No format changed. A hash that has had a wrong floor can refuse the reports that it would ignore until its highest floor has passed, at most five minutes longer than needed; `RESETEVENTTIME` ends that.
 
-**What remains.** A floor that is under 4 s ahead looks valid, as the manual says. An `HDEL` of an absent field keeps the write time, so under wrong clocks it goes unnoticed if a valid report is already further ahead.
+**What remains.** A floor that is under 4 s ahead looks valid, as the manual says. An `HDEL` of an absent field keeps the write time, so under wrong clocks it goes unnoticed if a valid report is already further ahead. That needs the flag per marker, and `HashUpdatesTest` has the case, expected to fail.
 
 **Tests.** `ImportTest.aReportBelowAWrongFloorIsRefused` and `HashUpdatesTest.futureReportOfOneFieldDoesNotHideTheWrongFloorOfAnother`.

@@ -21,5 +21,6 @@ The guard now keeps the times of queries and of replies apart. Otherwise an earl
 
 **What remains.** A query of release 0.6.0 has no time, so the first case stays until an upgrade from that release is complete. Coordinators of 0.7.0 keep it too.
 A peer whose clock was ahead by exactly the length of the pause, and was corrected without any message to A's data loop in between, still looks unchanged.
+The guard then gets the same input as from a peer that stays ahead, so only a probe for each batch of such a peer would cover it. Neither case has a test.
 
 **Tests.** Two in `DetachedVolumeScenarioTest`, which failed `P2_FRESH_READ`, and the mutations `query-omits-leading-time` and `lease-ignores-opposite-steps`.

@@ -177,6 +177,31 @@ class ProposalRetryTest extends ProposalFixture {
                 .isEqualTo(RequestException.Kind.ERR);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "The reply to the duplicate of a store does not show that the first copy was stored",
+            withExceptions = AssertionError.class)
+    void aReportThatWasReadIsNotRefusedAfterADuplicateOfItsStore() {
+        NetworkRule duplicates = holdRecords(proposer, first);
+        NetworkRule stores = holdRecords(proposer, second, third);
+        NetworkRule lostReplies = network.drop(packet -> packet.destination().equals(proposer.host));
+        var report = proposer.setNewer(KEY, cluster.simulation.getTrueTimeMillis(), "10");
+        runFor(120);
+        duplicates.deliverCopies();
+        runFor(20);
+        dropQueries(reader, third);
+        if (!readValue().equals("10")) {
+            throw new IllegalStateException("the first replica must hold the report");
+        }
+        writeWithWrongClock(false);
+
+        lostReplies.remove();
+        duplicates.release();
+        stores.release();
+
+        assertThat(cluster.awaitFailure(report)).isEqualTo(RequestException.Kind.UNCERTAIN);
+    }
+
     private void writeWithWrongClock(boolean proposalFollows) {
         rival.host.setClockSkew(Duration.ofMinutes(1));
         cluster.awaitResult(rival.set(KEY, "20"));

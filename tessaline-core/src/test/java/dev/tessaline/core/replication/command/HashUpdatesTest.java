@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HashUpdatesTest {
     private static final List<String> NAMES = List.of("a", "b", "c");
@@ -220,6 +221,19 @@ class HashUpdatesTest {
         assertThat(applyUpdate(ResetEventTime.INSTANCE).number()).isEqualTo(1);
         reportField(101, "fuel", "new");
         assertThat(readFields()).containsEntry("fuel", "new");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A marker keeps the write time, which alone shows a wrong floor below a future report",
+            withExceptions = AssertionError.class)
+    void futureReportOfOneFieldDoesNotHideTheWrongMarkerOfAnother() {
+        reportField(200_000, "speed", "30");
+        nowMillis = 120_000;
+        deleteField("fuel");
+        nowMillis = 100;
+
+        assertThat(reportField(100, "fuel", "refused").error()).isNotNull();
     }
 
     @Test
