@@ -8,8 +8,11 @@
 
 **Fix.** On the cluster port, a `DISCARD` directly after an `EXEC` gets `OK`. It does not depend on the result, which a pipelined `DISCARD` would have to await.
 
+**A second trigger.** After a crash, phpredis left a watch at a healthy node. Its next block got `ERR` for a second key, after which it sends neither `EXEC` nor `DISCARD`, and 42 of 60 `GET`s returned `false`.
+On the cluster port, a connection with a watch and no known library now gets `QUEUED` for that command, and `EXECABORT` at the end. Other errors in a block keep their messages; they come from the program itself, except `OVERLOADED` at the limit on open blocks.
+
 **Rejected.** Returning nil for a failed `EXEC`, which would report an uncertain block as not applied.
 
-**Cost.** That one reply differs from Redis.
+**Cost.** The reply to that `DISCARD` differs from Redis, and such a block no longer names its second key as the cause.
 
-**Test.** `RedirectTest.acceptsOneDiscardAfterAFailedExec`.
+**Test.** `RedirectTest.acceptsOneDiscardAfterAFailedExec`, `AbandonedWatchTest.blockOnAnotherKeyFailsOnlyAtItsExecOnTheClusterPort`.

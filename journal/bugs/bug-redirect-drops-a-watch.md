@@ -40,7 +40,8 @@ Twelve clients of each kind ran transactions without a pause, each of which had 
 phpredis is redirected sooner, so it meets [its crash after several joins](../cluster-port.md#phpredis) sooner; that is presumably why the three processes died.
 
 **What remains.** A reload between a change of the map and the next `WATCH`, and a broken connection; see [the manual](../../docs/clients.md#watch-in-cluster-mode). The manual first said that libraries which pin a transaction cannot lose its watch. A model tester of this fix showed that redis-py 7.4 does after a crash, 5 to 7 times among 16 threads, because it retries on a new connection. No server takes part in that.
-Jedis and Lettuce were not run with `WATCH`.
+After a closed connection, Lettuce, ioredis and node-redis lost it too. In about 80,000 transactions of all six libraries through two restarts, a join, a cut and a node that shed its slots, that tester lost none.
+With pipelines on the same ioredis client, a join lost 6 of 13,676.
 
 **Tests.** `RedirectTest.redirectsNoCommandBetweenWatchAndExec`, `redirectsAWatchSoonAfterAJoinAndAbortsTheBlockBehindIt`, `repeatedWatchFailsInsteadOfMovingToANodeWithoutTheFirst`, `stoppingNodeWaitsForAnIdleWatch`, `pushesTheMapOnlyAfterAWatchHasEnded`.
 `blockFailsAfterItsLibraryHasMovedItToAnotherConnection` is expected to fail.

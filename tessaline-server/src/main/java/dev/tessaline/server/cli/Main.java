@@ -157,17 +157,17 @@ public final class Main {
         return ExitCode.USAGE;
     }
 
-    /** Omits the value of an unknown or misplaced flag, which may be a secret. */
+    /** Omits the value of an unknown or misplaced flag and the user of a URL, which may have a secret. */
     private static String describeUsageError(ParameterException failure) {
         String message = String.valueOf(failure.getMessage());
         if (failure instanceof UnmatchedArgumentException unmatched) {
             message = unmatched.getUnmatched().stream()
-                    .filter(argument -> argument.startsWith("--"))
+                    .filter(argument -> argument.startsWith("-"))
                     .findFirst()
                     .map(flag -> "Unknown option: '%s'".formatted(flag.split("=", -1)[0]))
                     .orElse(message);
         }
-        return SECRET_VALUE_PATTERN.matcher(message).replaceAll("$1=...");
+        return SECRET_VALUE_PATTERN.matcher(message).replaceAll("$1=...").replaceAll("://\\S*@", "://...@");
     }
 
     private static void printError(CommandLine command, String message) {

@@ -19,12 +19,19 @@ class ErrorOutputTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"--cluster-secret hunter2", "--cluster-secret=hunter2", "--name --password=hunter2"})
+    @ValueSource(
+            strings = {
+                "--cluster-secret hunter2",
+                "--cluster-secret=hunter2",
+                "--name --password=hunter2",
+                "-a hunter2",
+                "--seeds redis://user:hunter2@host"
+            })
     void omitsTheValueOfAMisplacedSecret(String flags) {
         assertThat(runCommand(("proxy " + flags).split(" ", -1))).isEqualTo(2);
 
         assertThat(errors.toString())
-                .containsAnyOf("--cluster-secret", "--password")
+                .containsAnyOf("--cluster-secret", "--password", "'-a'", "--seeds")
                 .doesNotContain("hunter2");
     }
 

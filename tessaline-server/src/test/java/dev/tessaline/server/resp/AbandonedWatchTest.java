@@ -31,4 +31,22 @@ class AbandonedWatchTest {
             assertThat(client.runInline("EXEC")).startsWith("-EXECABORT ");
         }
     }
+
+    /** phpredis sends no EXEC or DISCARD after an error for a queued command, so its connection would stay in the block. */
+    @Test
+    void blockOnAnotherKeyFailsOnlyAtItsExecOnTheClusterPort() throws IOException {
+        try (var server = new TestServer(RespSettings.DEFAULT)) {
+            server.startServing(new TestClusterView(3));
+            Client client = server.connectToClusterPort();
+            assertThat(client.runInline("CLIENT NO-REDIRECT ON")).isEqualTo("+OK");
+            assertThat(client.runInline("WATCH abandoned")).isEqualTo("+OK");
+
+            assertThat(client.runInline("MULTI")).isEqualTo("+OK");
+            assertThat(client.runInline("SET a 1")).isEqualTo("+QUEUED");
+            assertThat(client.runInline("EXEC")).startsWith("-EXECABORT ");
+
+            assertThat(client.runInline("GET a")).isEqualTo("$-1");
+            assertThat(client.runInline("WATCH a")).isEqualTo("+OK");
+        }
+    }
 }

@@ -26,6 +26,7 @@ import dev.tessaline.server.resp.connection.Command.KeyLayout;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.protocol.ReplyEncoder;
+import dev.tessaline.server.resp.session.ClientLibrary;
 import dev.tessaline.server.resp.session.TransactionState;
 import dev.tessaline.server.resp.session.TransactionState.Step;
 import dev.tessaline.server.resp.session.TransactionState.Watch;
@@ -107,6 +108,14 @@ public final class TransactionCommands {
         }
         Key key = parseKey(request);
         if (definition.keys().countKeys(request.getArgumentCount()) > 1 || !tryBindKey(request, key)) {
+            // phpredis leaves a watch behind when a node dies. After an error here it would never end its block.
+            if (block.findWatch() != null
+                    && request.getSession().followsSlotMap
+                    && request.getSession().library == ClientLibrary.OTHER) {
+                block.markFailed();
+                request.complete(QUEUED);
+                return;
+            }
             throw createSecondKeyError();
         }
         long stepBytes = STEP_OVERHEAD_BYTES
