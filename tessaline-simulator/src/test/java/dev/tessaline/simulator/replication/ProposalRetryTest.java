@@ -184,7 +184,7 @@ class ProposalRetryTest extends ProposalFixture {
     void aReportThatWasReadIsNotRefusedAfterADuplicateOfItsStore() {
         NetworkRule duplicates = holdRecords(proposer, first);
         NetworkRule stores = holdRecords(proposer, second, third);
-        NetworkRule lostReplies = network.drop(packet -> packet.destination().equals(proposer.host));
+        NetworkRule lostReplies = network.cutOneWay(List.of(first.host), List.of(proposer.host));
         var report = proposer.setNewer(KEY, cluster.simulation.getTrueTimeMillis(), "10");
         runFor(120);
         duplicates.deliverCopies();
