@@ -3,8 +3,10 @@ package dev.tessaline.server.resp.limits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TurnSchedulerTest {
     private static final long STEP_NANOS = 100_000;
@@ -34,6 +36,34 @@ class TurnSchedulerTest {
         }
 
         assertThat(IntStream.of(stepCounts)).allMatch(count -> count >= 20 && count <= 50);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a connection waits for a slice of each busy one", withExceptions = AssertionError.class)
+    void idleConnectionWaitsLittleBehindThousandsOfBusyOnes() {
+        for (int count = 0; count < 4000; count++) {
+            scheduler
+                    .registerTask((_, endNanos) -> {
+                        loop.timeNanos = endNanos;
+                        return true;
+                    })
+                    .runSoon();
+        }
+        loop.runTurn();
+        long arrivalNanos = loop.timeNanos;
+        var served = new AtomicBoolean();
+
+        scheduler
+                .registerTask((_, _) -> {
+                    served.set(true);
+                    return false;
+                })
+                .runNow(arrivalNanos);
+        while (!served.get()) {
+            loop.runTurn();
+        }
+
+        assertThat(Duration.ofNanos(loop.timeNanos - arrivalNanos)).isLessThan(Duration.ofMillis(250));
     }
 
     @Test
