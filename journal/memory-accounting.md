@@ -17,7 +17,7 @@ An estimate only decides when a command may start. Whatever outlasts a task is c
 | [A reply that is built from a value](bugs/bug-shared-reads-exhaust-heap.md) | When it is the next to be written | It waits |
 | [Lists of keys](bugs/bug-long-keys-exhaust-heap.md) | They have fixed limits in bytes | The page or export ends |
 
-A loop computes one result or reply at a time outside the budget, and drops it if it has no room. A new command needs no accounting of its own, unless its reply repeats its data inside a block.
+A loop computes one result or reply at a time outside the budget, and drops it if it has no room. A new command needs no accounting of its own, unless its reply repeats its data inside a block, or it [retains more than its arguments](bugs/bug-scan-patterns-exhaust-heap.md).
 
 The budget is a quarter of the heap. The bypass pool and the open blocks can each add a quarter of that, and the free units half, or 4 KiB per connection.
 
@@ -34,6 +34,7 @@ These runs had three nodes, a proxy and the generator on four CPUs of a busy AMD
 |---|---|---|---|---|---|
 | 1g | 128-155 | 0 | 3 of 28 | 952, 224 | 5, at most 1,162 ms |
 | 64m | 200-221 | 0 | 2 of 22 | 413, 217 | 2, at most 1,679 ms |
+| 2g | 300-329 | 0 | 4 of 30 | 2,149, 230 | 8, at most 1,817 ms, once with an error |
 
 ## Cost for GET and SET
 
@@ -54,6 +55,7 @@ The host's load changed more than that, so only a large cost is ruled out. The p
 - **Refusals.** [A running operation can still find no memory](bugs/bug-running-operation-loses-memory.md). Updates that need more CPU time than a node has can get `NOQUORUM` before the window has shrunk.
   So do a tenth of the commands of seed 154, in which two nodes update one hash of about 64 KB, probably because that is too large to be forwarded.
 - **`--memory` is no limit of the process.** A container needs 640 MiB more, which held in the runs above. Most of a small node's excess is the minimum heap and direct memory that values of 8 MiB need, so counting it would only rename the setting.
+- **Races on large values.** In seed 303, a proxy and a node update 20 hashes of 260 KB, and a fifth of the commands get `NOQUORUM`.
 - **A proxy with TLS** was not measured again.
 - **A purge backlog delays unrelated writes.** A separate commit queue was considered, and not built. `RecordStore.write` completes in the order of its session, and callers use that as a barrier.
   One request also packs the records of many clients, so it would have to be split by lifetime where the batch is decoded.

@@ -15,44 +15,26 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GlobPattern {
     private final byte[] pattern;
-    /** The index in the pattern of each element that matches one byte. */
-    private final List<Integer> elementIndexes = new ArrayList<>();
-    /** The states that a {@code *} follows, and that therefore survive any byte. */
-    private final long[] starStates;
-    /** For each byte value that has occurred, the states whose next element matches it. */
-    private final long[] @Nullable [] advancingStatesByValue = new long[1 << Byte.SIZE][];
+    /** It takes up to 18 KiB, which a command that waits has not reserved. So it is built by the first match. */
+    private @Nullable Automaton automaton;
 
     /** Whether a value matches an element, and the index after that element. */
     private record ElementMatch(boolean matched, int endIndex) {}
 
     public GlobPattern(byte[] pattern) {
         this.pattern = pattern;
-        this.starStates = new long[pattern.length / Long.SIZE + 1];
-        int index = 0;
-        while (index < pattern.length) {
-            if (pattern[index] == '*') {
-                starStates[elementIndexes.size() / Long.SIZE] |= 1L << elementIndexes.size();
-                index++;
-            } else {
-                elementIndexes.add(index);
-                index = matchElement(index, (byte) 0).endIndex;
-            }
-        }
+    }
+
+    /** Returns an equal pattern whose automaton this one does not retain. */
+    public GlobPattern createCopy() {
+        return new GlobPattern(pattern);
     }
 
     public boolean matches(byte[] input) {
-        int finalState = elementIndexes.size();
-        if (input.length < finalState) {
-            return false;
+        if (automaton == null) {
+            automaton = new Automaton();
         }
-        long[] states = new long[starStates.length];
-        states[0] = 1;
-        for (byte value : input) {
-            if (!advanceStates(states, getAdvancingStates(value))) {
-                return false;
-            }
-        }
-        return (states[finalState / Long.SIZE] & (1L << finalState)) != 0;
+        return automaton.matches(input);
     }
 
     /** Returns the hash slot that the pattern's literal prefix implies for every matching key, or else the whole ring. */
@@ -67,33 +49,6 @@ public final class GlobPattern {
         return index == pattern.length || KeyTokens.hasHashTag(prefix)
                 ? KeyTokens.getSlotRange(KeyTokens.computeSlot(prefix))
                 : TokenRange.ALL;
-    }
-
-    /** Returns whether any state remains. */
-    private boolean advanceStates(long[] states, long[] advancingStates) {
-        long carry = 0;
-        long union = 0;
-        for (int word = 0; word < states.length; word++) {
-            long advancing = states[word] & advancingStates[word];
-            states[word] = (advancing << 1) | carry | (states[word] & starStates[word]);
-            carry = advancing >>> (Long.SIZE - 1);
-            union |= states[word];
-        }
-        return union != 0;
-    }
-
-    private long[] getAdvancingStates(byte value) {
-        long[] states = advancingStatesByValue[value & 0xff];
-        if (states == null) {
-            states = new long[starStates.length];
-            for (int state = 0; state < elementIndexes.size(); state++) {
-                if (matchElement(elementIndexes.get(state), value).matched) {
-                    states[state / Long.SIZE] |= 1L << state;
-                }
-            }
-            advancingStatesByValue[value & 0xff] = states;
-        }
-        return states;
     }
 
     private ElementMatch matchElement(int index, byte value) {
@@ -128,5 +83,71 @@ public final class GlobPattern {
 
     private static boolean isBetween(int value, int firstBound, int secondBound) {
         return value >= Math.min(firstBound, secondBound) && value <= Math.max(firstBound, secondBound);
+    }
+
+    private final class Automaton {
+        /** The index in the pattern of each element that matches one byte. */
+        private final List<Integer> elementIndexes = new ArrayList<>();
+
+        /** The states that a {@code *} follows, and that therefore survive any byte. */
+        private final long[] starStates = new long[pattern.length / Long.SIZE + 1];
+
+        /** For each byte value that has occurred, the states whose next element matches it. */
+        private final long[] @Nullable [] advancingStatesByValue = new long[1 << Byte.SIZE][];
+
+        Automaton() {
+            int index = 0;
+            while (index < pattern.length) {
+                if (pattern[index] == '*') {
+                    starStates[elementIndexes.size() / Long.SIZE] |= 1L << elementIndexes.size();
+                    index++;
+                } else {
+                    elementIndexes.add(index);
+                    index = matchElement(index, (byte) 0).endIndex;
+                }
+            }
+        }
+
+        boolean matches(byte[] input) {
+            int finalState = elementIndexes.size();
+            if (input.length < finalState) {
+                return false;
+            }
+            long[] states = new long[starStates.length];
+            states[0] = 1;
+            for (byte value : input) {
+                if (!advanceStates(states, getAdvancingStates(value))) {
+                    return false;
+                }
+            }
+            return (states[finalState / Long.SIZE] & (1L << finalState)) != 0;
+        }
+
+        /** Returns whether any state remains. */
+        private boolean advanceStates(long[] states, long[] advancingStates) {
+            long carry = 0;
+            long union = 0;
+            for (int word = 0; word < states.length; word++) {
+                long advancing = states[word] & advancingStates[word];
+                states[word] = (advancing << 1) | carry | (states[word] & starStates[word]);
+                carry = advancing >>> (Long.SIZE - 1);
+                union |= states[word];
+            }
+            return union != 0;
+        }
+
+        private long[] getAdvancingStates(byte value) {
+            long[] states = advancingStatesByValue[value & 0xff];
+            if (states == null) {
+                states = new long[starStates.length];
+                for (int state = 0; state < elementIndexes.size(); state++) {
+                    if (matchElement(elementIndexes.get(state), value).matched) {
+                        states[state / Long.SIZE] |= 1L << state;
+                    }
+                }
+                advancingStatesByValue[value & 0xff] = states;
+            }
+            return states;
+        }
     }
 }

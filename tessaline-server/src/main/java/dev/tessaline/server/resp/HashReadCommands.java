@@ -113,14 +113,18 @@ final class HashReadCommands {
 
     /** The first page has all fields, as it has in Redis for a small hash. */
     private static Function<HashFields, Reply> parseScan(Request request) {
-        ScanOptions options = ScanOptions.parseOptions(request, 2, false);
-        return hash -> Reply.ofArray(
-                Reply.ofText("0"),
-                formatPairs(
-                        Reply.AggregateType.ARRAY,
-                        hash.getFields().stream()
-                                .filter(field -> options.matchesName(field.name()))
-                                .toList()));
+        GlobPattern parsedPattern = ScanOptions.parseOptions(request, 2, false).pattern();
+        return hash -> {
+            // The command outlives this call, so it must not keep the automaton.
+            GlobPattern pattern = parsedPattern == null ? null : parsedPattern.createCopy();
+            return Reply.ofArray(
+                    Reply.ofText("0"),
+                    formatPairs(
+                            Reply.AggregateType.ARRAY,
+                            hash.getFields().stream()
+                                    .filter(field -> pattern == null || pattern.matches(field.name()))
+                                    .toList()));
+        };
     }
 
     private static ReplyFormat parseRandomFormat(Request request) {

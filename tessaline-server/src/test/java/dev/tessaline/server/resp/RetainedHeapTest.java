@@ -128,6 +128,27 @@ class RetainedHeapTest {
         waitUntilHeapBelow(initialBytes + idleClients.size() * (24L << 10));
     }
 
+    @Test
+    void queuedScansRetainLittleMoreThanTheirPatterns() throws Exception {
+        int clientCount = 100;
+        int commandCount = 100;
+        List<Client> clients = new ArrayList<>();
+        for (int count = 0; count < clientCount; count++) {
+            clients.add(server.connect());
+            assertThat(clients.getLast().runInline("MULTI")).isEqualTo("+OK");
+        }
+        long initialBytes = measureHeapBytes();
+
+        for (Client caller : clients) {
+            caller.send(("HSCAN hash 0 MATCH *" + "?".repeat(255) + "\r\n").repeat(commandCount));
+            for (int count = 0; count < commandCount; count++) {
+                assertThat(caller.readReply()).isEqualTo("+QUEUED");
+            }
+        }
+
+        waitUntilHeapBelow(initialBytes + 1500L * clientCount * commandCount);
+    }
+
     /** The reads share one array, and cannot start again because a write of their key follows. */
     @Test
     void readsThatShareAValueCopyItOnlyWhenTheirRepliesAreWritten() throws Exception {
