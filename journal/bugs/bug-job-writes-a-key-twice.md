@@ -23,16 +23,19 @@ Future reports looked like writes from after the start, any purge made every abs
 - Every `restore --match` suspends purges.
 - A repeated task counts its undecided keys and goes on, and the command lists them at its end. Without times, those can include future reports for which the stopped node had sent only a prepare.
 
+That tester also suspended an `import` for 90 s, which then failed on untouched keys after a purge of others. The error now says if only a purge has outdated the ticket,
+and the command reads the key again if it has sent that ticket only once (`RetryingPipelineTest`). Two imports that were suspended in that way then stored all 120,000 keys.
+
 **Rejected.**
 
 | Option | Why not |
 |---|---|
 | Count a hidden write as applied | The import would exit with 0, and might lack the key. |
 | Use the job's start as the default of `--changed-before` | It would leave the future reports that a restore is meant to undo, and a counter that clients keep incrementing from a bad value. |
-| Tell first attempts from resends | The node cannot, without a new argument of `IMPORTRECORD`. It would only save a job that pauses for over a minute before its first attempt. |
+| Tell the node which attempt is the first | It needs a new argument of `IMPORTRECORD`. The command decides instead. |
 | Hand the tickets to the next task through the command | It is exact, but puts every key's ticket into the polls. |
 
-**Cost.** Such a job exits with 1, also if it never wrote the key: for example if it pauses between the read and the write of an absent key until a purge has passed. `restore --match` without times now also delays purges. No format changed.
+**Cost.** Such a job exits with 1, also if it never wrote the key: for example if it resends the write of an absent key after a purge has passed its read. `restore --match` without times now also delays purges. No format changed.
 A repeated task is safe only if the command and the nodes have this release.
 
 **The manual** also said that any `SET` during a job stays. That came from shortening it: the rule held only between the job's read and its write of that key, and an import is documented to replace values. It now says so.

@@ -18,7 +18,7 @@
 | Option | Why not |
 |---|---|
 | Keep the time of the value as a second candidate | It would find a bad `SET` that an `EXPIRE` follows, but again revert keys that were extended after `--changed-before`. The manual says to extend the times. |
-| Renew in `Evaluation` whenever the bytes or the expiry differ | A marker changes the bytes. And a `DEL` of an absent key or a `SET` of an equal value changes neither, but must stay if it follows the times. |
+| Renew in `Evaluation` whenever the bytes or the expiry differ | A marker changes the bytes. And a `DEL` or `GETDEL` of an absent key or a `SET` of an equal value changes neither, but must stay if it follows the times. |
 | Select a hash by any of its event times | The restore would revert the later reports of its other fields. |
 
 **What remains.** A key without reports that was deleted outside the times is still restored. After the purge, which comes within two minutes, it equals one that was deleted within them.

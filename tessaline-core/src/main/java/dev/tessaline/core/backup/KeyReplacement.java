@@ -95,8 +95,8 @@ public final class KeyReplacement extends JobUpdate {
 
     /** Any other task fails, and so is repeated. The command of release 0.7.0 marks no task, and would ignore this reply. */
     @Override
-    protected UpdateResult createUndecidedResult() {
-        return selection.repeated() ? UpdateResult.ofNoChange(UNDECIDED_REPLY) : super.createUndecidedResult();
+    protected UpdateResult createUndecidedResult(KeyState state) {
+        return selection.repeated() ? UpdateResult.ofNoChange(UNDECIDED_REPLY) : super.createUndecidedResult(state);
     }
 
     @Override

@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * read of the revision and changes it, so the step then fails, whatever the clocks say.
  */
 public abstract class JobUpdate implements KeyUpdate, Encodable {
+    /** Ends the error for a ticket that only a purge has outdated. A caller that has sent it once may read the key again. */
+    public static final String PURGE_ERROR_SUFFIX = " (tombstones were purged since its read)";
+
     private static final int MAX_CONFLICT_COUNT = 500;
 
     private final Key key;
@@ -89,11 +92,12 @@ public abstract class JobUpdate implements KeyUpdate, Encodable {
     }
 
     /** Returns the result for a key that is left because the job may have written it already. */
-    protected UpdateResult createUndecidedResult() {
+    protected UpdateResult createUndecidedResult(KeyState state) {
+        boolean purged = ticket != null && !mayHaveEvictedWrite(state, ticket.requestId());
         return UpdateResult.ofError(
                 ("key %s may or may not have been stored, and clients may have changed or deleted it since, so it was not written again; "
-                                + "check the key, since a repeated command replaces those changes")
-                        .formatted(key));
+                                + "check the key, since a repeated command replaces those changes%s")
+                        .formatted(key, purged ? PURGE_ERROR_SUFFIX : ""));
     }
 
     @Override
@@ -134,7 +138,7 @@ public abstract class JobUpdate implements KeyUpdate, Encodable {
                         && isRepeated()
                         && !mayWriteTwice(state)
                         && mayHideWrite(state, jobId))) {
-            return createUndecidedResult();
+            return createUndecidedResult(state);
         }
         RequestId requestId = state.createRequestId(computeNonce(time.getMicros()), time);
         int conflictCount = ticket == null ? 0 : ticket.conflictCount() + 1;
@@ -228,19 +232,26 @@ public abstract class JobUpdate implements KeyUpdate, Encodable {
                 && root.timestampMicros() <= time.now().latestMicros();
     }
 
-    /** Returns whether a write with {@code requestId}, or a later id, may have taken effect and left the key's history. */
-    private boolean mayHideWrite(KeyState state, RequestId requestId) {
+    private boolean mayHaveEvictedWrite(KeyState state, RequestId requestId) {
         ChangeHistory history = state.getHistory();
         Version covered = history.coveredAbove();
         // With a ticket, isOverwritten has judged the root. Every write of a job leaves a promise above its id.
-        if ((ticket == null || !covered.equals(history.root()))
+        return (ticket == null || !covered.equals(history.root()))
                 && covered.timestampMicros() >= requestId.timeMicros()
-                && state.getPromiseMicros() >= requestId.timeMicros()) {
+                && state.getPromiseMicros() >= requestId.timeMicros();
+    }
+
+    /** Returns whether a write with {@code requestId}, or a later id, may have taken effect and left the key's history. */
+    private boolean mayHideWrite(KeyState state, RequestId requestId) {
+        if (mayHaveEvictedWrite(state, requestId)) {
             return true;
         }
+        ChangeHistory history = state.getHistory();
+
         // Only a report can follow a purge with a lower timestamp, and a key that has held one is not purged.
         boolean predatesRequest = Stream.concat(
-                        Stream.of(covered), history.changes().stream().map(ChangeHistory.Change::ballot))
+                        Stream.of(history.coveredAbove()),
+                        history.changes().stream().map(ChangeHistory.Change::ballot))
                 .anyMatch(version -> !version.isNone()
                         && version.timestampMicros() < requestId.timeMicros()
                         && (!version.isReport() || record.version().hasReportHistory()));

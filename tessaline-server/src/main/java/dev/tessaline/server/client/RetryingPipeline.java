@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,18 +61,34 @@ public final class RetryingPipeline implements AutoCloseable {
     /** Runs {@code commands}, and fails on a permanent error or when no command has succeeded for a minute, nor at any address. */
     public void executeCommands(List<List<byte[]>> commands, ReplyHandler handler)
             throws IOException, InterruptedException {
+        executeCommands(commands, handler, _ -> false);
+    }
+
+    /**
+     * Like the other method, but {@code handler} gets an error that satisfies {@code isAccepted} as its reply, unless the
+     * command may have been sent before.
+     */
+    public void executeCommands(
+            List<List<byte[]>> commands, ReplyHandler handler, Predicate<ClientException> isAccepted)
+            throws IOException, InterruptedException {
         int nextIndex = 0;
+        int windowEndIndex = 0;
+        int resentEndIndex = 0;
         long progressTimeNanos = System.nanoTime();
         int failureCount = 0;
         while (nextIndex < commands.size()) {
             try {
                 prepareConnection();
-                for (int endIndex = sendWindow(commands, nextIndex); nextIndex < endIndex; nextIndex++) {
-                    handler.handleReply(commands.get(nextIndex), client.readReply());
+                windowEndIndex = findWindowEnd(commands, nextIndex);
+                commands.subList(nextIndex, windowEndIndex).forEach(client::sendCommand);
+                for (; nextIndex < windowEndIndex; nextIndex++) {
+                    handler.handleReply(
+                            commands.get(nextIndex), readReply(nextIndex < resentEndIndex ? _ -> false : isAccepted));
                     progressTimeNanos = System.nanoTime();
                     failureCount = 0;
                 }
             } catch (ClientException failure) {
+                resentEndIndex = Math.max(resentEndIndex, windowEndIndex);
                 // Two hosts that do not answer take the whole retry timeout.
                 failureCount++;
                 if (failure.getKind() == Kind.PERMANENT
@@ -102,11 +119,21 @@ public final class RetryingPipeline implements AutoCloseable {
         }
     }
 
-    /** Sends commands from {@code startIndex} on, and returns the index of the first one that it did not send. */
-    private int sendWindow(List<List<byte[]>> commands, int startIndex) {
+    private @Nullable Object readReply(Predicate<ClientException> isAccepted) {
+        try {
+            return client.readReply();
+        } catch (ClientException failure) {
+            if (isAccepted.test(failure)) {
+                return failure;
+            }
+            throw failure;
+        }
+    }
+
+    /** Returns the index of the first command after the window that begins at {@code startIndex}. */
+    private static int findWindowEnd(List<List<byte[]>> commands, int startIndex) {
         int index = startIndex;
         for (long sentBytes = 0; index < commands.size() && sentBytes < WINDOW_BYTES; index++) {
-            client.sendCommand(commands.get(index));
             sentBytes += estimateSizeBytes(commands.get(index));
         }
         return index;

@@ -1,8 +1,10 @@
 package dev.tessaline.server.exchange;
 
 import dev.tessaline.core.replication.EventTimeWrite;
+import dev.tessaline.core.replication.JobUpdate;
 import dev.tessaline.core.store.HashFields;
 import dev.tessaline.core.store.ValueType;
+import dev.tessaline.server.client.ClientException;
 import dev.tessaline.server.client.NodeClient;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,11 +80,16 @@ record ExportedRecord(byte[] key, byte[] value, long expiresAtMillis, long event
         return command;
     }
 
-    /** Returns {@code command} with the ticket in {@code reply}, or nothing if the command is done. */
+    /** Returns whether {@code failure} is that of a ticket which a purge has outdated, as after a pause of the import. */
+    static boolean isPurgedTicket(ClientException failure) {
+        return String.valueOf(failure.getMessage()).endsWith(JobUpdate.PURGE_ERROR_SUFFIX);
+    }
+
+    /** Returns {@code command} with the ticket in {@code reply}, without one after a {@link #isPurgedTicket}, or nothing if it is done. */
     static Optional<List<byte[]>> confirmTicket(List<byte[]> command, @Nullable Object reply) {
-        if (reply instanceof byte[] ticket) {
+        if (reply instanceof byte[] || reply instanceof ClientException) {
             List<byte[]> repetition = new ArrayList<>(command);
-            repetition.set(TICKET_INDEX, ticket);
+            repetition.set(TICKET_INDEX, reply instanceof byte[] ticket ? ticket : new byte[0]);
             return Optional.of(repetition);
         }
         return Optional.empty();

@@ -125,15 +125,18 @@ final class ParallelPipelines implements AutoCloseable {
             List<List<byte[]>> commands =
                     unanswered.stream().map(Submission::command).toList();
             try {
-                pipeline.executeCommands(commands, (command, reply) -> {
-                    OptionalLong lineNumber = unanswered.removeFirst().lineNumber;
-                    Optional<List<byte[]>> repetition = repetitionRule.findRepetition(command, reply);
-                    if (repetition.isPresent()) {
-                        unanswered.addLast(new Submission(repetition.get(), lineNumber));
-                    } else {
-                        handler.handleReply(command, reply);
-                    }
-                });
+                pipeline.executeCommands(
+                        commands,
+                        (command, reply) -> {
+                            OptionalLong lineNumber = unanswered.removeFirst().lineNumber;
+                            Optional<List<byte[]>> repetition = repetitionRule.findRepetition(command, reply);
+                            if (repetition.isPresent()) {
+                                unanswered.addLast(new Submission(repetition.get(), lineNumber));
+                            } else {
+                                handler.handleReply(command, reply);
+                            }
+                        },
+                        ExportedRecord::isPurgedTicket);
             } catch (ClientException failure) {
                 OptionalLong lineNumber = unanswered.getFirst().lineNumber;
                 if (lineNumber.isEmpty()) {

@@ -37,6 +37,30 @@ class RetryingPipelineTest {
         }
     }
 
+    @Test
+    void anAcceptedErrorIsAReplyOnlyForACommandThatWasSentOnce() throws Exception {
+        List<Object> replies = new ArrayList<>();
+        try (var node = new FakeNode(command -> switch (command.getLast()) {
+                    case "outdated" -> "-ERR outdated";
+                    case "retried" -> failureCount.getAndIncrement() == 0 ? "-UNCERTAIN timeout" : "-ERR outdated";
+                    default -> "tessaline_cluster_id:1";
+                });
+                var pipeline = new RetryingPipeline(
+                        List.of(node.getAddress()), 0, ClientSettings.DEFAULT, new ClusterIdentity())) {
+            List<List<byte[]>> commands = Stream.of("outdated", "valid", "retried")
+                    .map(key -> NodeClient.createCommand("GET", key))
+                    .toList();
+
+            assertThatThrownBy(() -> pipeline.executeCommands(
+                            commands,
+                            (_, reply) -> replies.add(reply),
+                            failure -> failure.getMessage().endsWith("outdated")))
+                    .hasMessageEndingWith("outdated");
+        }
+
+        assertThat(replies).hasExactlyElementsOfTypes(ClientException.class, byte[].class);
+    }
+
     private FakeNode startFailingNode() throws IOException {
         return new FakeNode(_ -> {
             failureCount.incrementAndGet();

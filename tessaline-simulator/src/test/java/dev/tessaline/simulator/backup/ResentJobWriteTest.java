@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.backup.KeyReplacer;
 import dev.tessaline.core.replication.ImportedRecord;
+import dev.tessaline.core.replication.JobUpdate;
 import dev.tessaline.core.replication.UpdateResult;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.replication.command.Append;
@@ -27,7 +28,9 @@ class ResentJobWriteTest extends JobFixture {
         sendImport("b1", "imported", ticket);
         String suffix = evictRequestIds();
 
-        assertThat(resendImport(ticket)).hasMessageContaining(UNKNOWN_OUTCOME);
+        assertThat(resendImport(ticket))
+                .hasMessageContaining(UNKNOWN_OUTCOME)
+                .hasMessageNotContaining(JobUpdate.PURGE_ERROR_SUFFIX);
         assertThat(readAfterDelayedStores()).isEqualTo("imported" + suffix);
     }
 
@@ -37,7 +40,9 @@ class ResentJobWriteTest extends JobFixture {
         sendImport("b1", "imported", ticket);
         deleteAndPurge();
 
-        assertThat(resendImport(ticket)).hasMessageContaining(UNKNOWN_OUTCOME);
+        assertThat(resendImport(ticket))
+                .hasMessageContaining(UNKNOWN_OUTCOME)
+                .hasMessageEndingWith(JobUpdate.PURGE_ERROR_SUFFIX);
         assertThat(readAfterDelayedStores()).isNull();
     }
 
