@@ -8,7 +8,7 @@ With c1 running at their start, the same rollback makes both stale, and the rang
 **Cause.** Peers were asked for a node's progress only at its start. And the first message of the new generation replaced what c1 knew of the old one.
 
 **Fix.** From feature level 6, a peer keeps the progress that a later generation has replaced, and an unproved range asks each witness for it before its first vote. If one has seen more than the directory had, the range votes only beside two *voting* witnesses, as a takeover does.
-So one restored rack still catches up by itself, and two wait for each other until `recover --accept-data-loss`, which `status` names. The verdict is stored, because a restart would hide the evidence.
+So one restored rack still catches up by itself, and two wait for each other until `recover --accept-data-loss`, which `status` names. The verdict is stored, because a restart would hide the evidence. So is the progress at each unproved start: a model tester showed that one restart before the third returned had still hidden the rollback.
 
 **Rejected.**
 

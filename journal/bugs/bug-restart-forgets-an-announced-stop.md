@@ -10,6 +10,6 @@
 
 **Rejected.** A flag in the member record would change the gossip format, and a stopping node would have to write it first.
 
-**Cost.** Two small metadata writes on each node per graceful restart of another. The records have keys of their own, which 0.7.0 ignores, so they need no feature level.
+**Cost.** Two small metadata writes on each node per graceful restart of another. The records need feature level 6.
 
 **Test.** `HealingRestraintTest.announcedStopOutlastsARestartOfAllOtherNodes`.

@@ -8,6 +8,7 @@ import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.wire.WireReader;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /**
  * The processes that have announced their stop. Gossip forgets that once all running nodes have restarted, so each node stores it. A
@@ -18,6 +19,7 @@ final class AnnouncedStops {
 
     private final MetadataStore metadata;
     private final Map<NodeId, Long> processIdsByNode = new HashMap<>();
+    private BooleanSupplier isEnabled = () -> false;
 
     AnnouncedStops(MetadataStore metadata) {
         this.metadata = metadata;
@@ -27,6 +29,10 @@ final class AnnouncedStops {
         }
     }
 
+    void enableWhile(BooleanSupplier condition) {
+        isEnabled = condition;
+    }
+
     boolean contains(Member member) {
         Long processId = processIdsByNode.get(member.id());
         return processId != null && processId == member.processId();
@@ -34,7 +40,7 @@ final class AnnouncedStops {
 
     void recordEntry(GossipEntry entry) {
         Member member = entry.member();
-        boolean stopped = (entry.report().stopped() || contains(member))
+        boolean stopped = ((entry.report().stopped() && isEnabled.getAsBoolean()) || contains(member))
                 && !member.state().isDeparted();
         if (stopped ? contains(member) : !processIdsByNode.containsKey(member.id())) {
             return;

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -142,6 +143,11 @@ public final class MembershipService implements ClusterView, MembershipControl {
     public void withholdLocalMember(Member stored, BiPredicate<Member, Member> isLater) {
         this.comparedMember = stored;
         this.isLater = isLater;
+    }
+
+    /** Stores the announced stops of other nodes while {@code isFormatActive} holds. */
+    public void storeAnnouncedStops(BooleanSupplier isFormatActive) {
+        announcedStops.enableWhile(isFormatActive);
     }
 
     /** Publishes the local member again under a higher {@code generation}, which must be durable. */

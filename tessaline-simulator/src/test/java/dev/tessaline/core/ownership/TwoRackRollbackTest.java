@@ -13,7 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TwoRackRollbackTest {
@@ -43,8 +43,8 @@ class TwoRackRollbackTest {
 
     /** The third rack has seen later positions of both, but is down when they start. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void keyIsRefusedIfThePeerThatReturnsKnowsOfTheRollback(boolean restartsAgain) {
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void keyIsRefusedIfThePeerThatReturnsKnowsOfTheRollback(boolean restartsEarlier, boolean restartsAgain) {
         SimulatedCluster cluster = SimulatedCluster.create(1, 3);
         List<SimulatedNode> holders = List.of(cluster.getNode("a1"), cluster.getNode("b1"));
         SimulatedNode third = cluster.getNode("c1");
@@ -62,6 +62,10 @@ class TwoRackRollbackTest {
         holders.forEach(SimulatedNode::start);
         cluster.runFor(Duration.ofSeconds(30));
 
+        if (restartsEarlier) {
+            holders.forEach(SimulatedNode::restart);
+            cluster.runFor(Duration.ofSeconds(30));
+        }
         third.start();
         cluster.runFor(Duration.ofSeconds(30));
         if (restartsAgain) {

@@ -11,6 +11,7 @@ import dev.tessaline.core.health.PeerStatusExchange;
 import dev.tessaline.core.health.PeerTable;
 import dev.tessaline.core.health.ReplicaProbe;
 import dev.tessaline.core.liveness.MembershipService;
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.node.identity.RecordOrigin;
 import dev.tessaline.core.ownership.OwnershipService;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
@@ -74,6 +75,7 @@ public final class NodeServices {
                 () -> context.localProcess().getSupportedLevel().getNumber());
         membership = new MembershipService(
                 settings.membership(), environment, control.transport(), control.dispatcher(), context.metadata());
+        membership.storeAnnouncedStops(() -> context.localProcess().isActive(FeatureLevel.LEVEL_6));
         peers = new PeerTable(environment.clock(), membership, membership::isIsolated);
         clusterTime = new ClusterTimeService(
                 environment, context.rpc(), context.localProcess(), membership, context.metadata(), health);

@@ -249,6 +249,7 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
         IdentityRecord record = new IdentityRecord(memberList.cluster(), local, mode);
         MetadataBatch batch = record.createBatch();
         FeatureLevel level = FeatureLevelTracker.addStartLevel(batch, context.localProcess(), mode);
+        rollbackCheck.addStart(batch, mode, local.generation(), level);
         join.getNameCheck().addName(batch);
         boolean restarted = identity != null;
         if (identity != null
@@ -278,7 +279,7 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
                                     mode));
             services.getHealth().addMeasure(Measure.STARTED_STALE, () -> mode == StartMode.STALE ? 1 : 0);
             DuplicateResolver duplicates = new DuplicateResolver(context, services, local, this::rejectSettings);
-            rollbackCheck.start(mode);
+
             services.start(
                     local,
                     mode,

@@ -13,13 +13,19 @@ import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.wire.Empty;
+import dev.tessaline.core.wire.Encodable;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
  * Repeats the question of the {@link PredecessorCheck} to each witness of an unproved range, which may have been down at the start.
- * The verdict lasts, also across restarts, until the node has caught up on every range. Confined to the control loop.
+ * The question and the verdict last, also across restarts, until the node has caught up on every range. Confined to the control loop.
  */
 final class RollbackCheck implements RollbackEvidence {
     /** Asks for the highest progress that the receiver has seen from the generations before the sender's. */
@@ -27,6 +33,8 @@ final class RollbackCheck implements RollbackEvidence {
             new RpcMethod<>(192, Lane.CONTROL, Empty::decode, Progress::decode);
 
     private static final String KEY = "node/rolled-back";
+    private static final String STARTS_KEY = "node/unproved-starts";
+    private static final int MAX_STORED_START_COUNT = 16;
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
 
     private final ControlContext context;
@@ -34,8 +42,25 @@ final class RollbackCheck implements RollbackEvidence {
     private final Progress startProgress;
     private final Set<NodeId> askedIds = new HashSet<>();
     private final Set<NodeId> answeredIds = new HashSet<>();
-    private boolean asksWitnesses;
+    private final List<Start> unprovedStarts = new ArrayList<>();
     private boolean rolledBack;
+
+    /** A start of {@code generation} on a directory that had {@code progress}. */
+    private record Start(Progress progress, long generation) implements Encodable {
+        static Start decode(WireReader reader) {
+            return new Start(Progress.decode(reader), reader.readVarLong());
+        }
+
+        boolean isRefutedBy(Progress seen) {
+            return seen.generation() < generation && seen.isAheadOf(progress);
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            progress.encode(writer);
+            writer.writeVarLong(generation);
+        }
+    }
 
     /** @param startProgress the progress of the data directory before this process wrote to it */
     RollbackCheck(
@@ -44,6 +69,10 @@ final class RollbackCheck implements RollbackEvidence {
         this.services = services;
         this.startProgress = startProgress;
         this.rolledBack = !context.metadata().load(KEY).isEmpty();
+        context.metadata()
+                .load(STARTS_KEY)
+                .values()
+                .forEach(bytes -> unprovedStarts.addAll(new WireReader(bytes).readList(Start::decode)));
         context.rpc()
                 .register(
                         GET_EARLIER_PROGRESS,
@@ -52,14 +81,22 @@ final class RollbackCheck implements RollbackEvidence {
         services.getPublishedRanges().addListener(this::endVerdictIfCaughtUp);
     }
 
-    /** A proved directory lacks nothing of its last process, and a stale one has no role. */
-    void start(StartMode mode) {
-        asksWitnesses = mode == StartMode.UNPROVED || mode == StartMode.DISPUTED;
+    /** Adds this start to the batch with its {@code generation}. A proved directory lacks nothing of its last process, and a stale one has no role. */
+    void addStart(MetadataBatch batch, StartMode mode, long generation, FeatureLevel level) {
+        if (mode != StartMode.UNPROVED && mode != StartMode.DISPUTED) {
+            return;
+        }
+        unprovedStarts.add(new Start(startProgress, generation));
+        if (level.isAtLeast(FeatureLevel.LEVEL_6)) {
+            List<Start> storedStarts =
+                    unprovedStarts.stream().limit(MAX_STORED_START_COUNT).toList();
+            batch.put(STARTS_KEY, writer -> writer.writeList(storedStarts));
+        }
     }
 
     @Override
     public boolean requestAnswer(NodeId witness) {
-        if (!asksWitnesses
+        if (unprovedStarts.isEmpty()
                 || rolledBack
                 || answeredIds.contains(witness)
                 || !context.localProcess().isActive(FeatureLevel.LEVEL_6)) {
@@ -91,14 +128,17 @@ final class RollbackCheck implements RollbackEvidence {
 
     private void recordAnswer(Member witness, Progress seen) {
         answeredIds.add(witness.id());
-        if (seen.isAheadOf(startProgress) && !rolledBack) {
+        Optional<Start> refutedStart =
+                unprovedStarts.stream().filter(start -> start.isRefutedBy(seen)).findFirst();
+        if (refutedStart.isPresent() && !rolledBack) {
+            Progress stored = refutedStart.get().progress;
             rolledBack = true;
             context.getLog()
                     .warn(
                             "data directory is stale: it was at generation %d position %d, and %s saw generation %d position %d"
                                     .formatted(
-                                            startProgress.generation(),
-                                            startProgress.durablePosition(),
+                                            stored.generation(),
+                                            stored.durablePosition(),
                                             witness.name(),
                                             seen.generation(),
                                             seen.durablePosition()));
@@ -109,11 +149,13 @@ final class RollbackCheck implements RollbackEvidence {
     }
 
     private void endVerdictIfCaughtUp() {
-        if (rolledBack && !services.getOwnership().hasUnprovedRange()) {
+        if ((rolledBack || !unprovedStarts.isEmpty())
+                && !services.getOwnership().hasUnprovedRange()) {
             rolledBack = false;
-            asksWitnesses = false;
+            unprovedStarts.clear();
             MetadataBatch batch = new MetadataBatch();
             batch.delete(KEY);
+            batch.delete(STARTS_KEY);
             context.persist(batch, () -> {});
         }
     }
