@@ -26,6 +26,9 @@ The budget is a quarter of the heap. The bypass pool and the open blocks can eac
 `tessaline bench stress` draws a load from each seed. It found two crashes that remained after the testers' scripts passed, both within its first 60 rounds: blocks on values of 8 MiB, and the rule that breaks a deadlock of waiters.
 Its first distribution drew a single client in half of the rounds, and found nothing.
 
+A model tester then found three more within 15 minutes: [patterns](bugs/bug-scan-patterns-exhaust-heap.md), [waiting blocks](bugs/bug-waiting-blocks-exhaust-heap.md) and [the keys of `MGET`](bugs/bug-mget-keys-exhaust-heap.md).
+Each was state that a waiting command keeps beside its arguments, multiplied by 4,000 connections. The stress test should draw large blocks, patterns, and sizes just below 4 KiB.
+
 Against 0.7.0, `StressIT` ends the proxy with pipelined `APPEND`s, shared `HGETALL`s, blocks of `HRANDFIELD`, and `MSET`s of 3,900 clients. It does not reach the lost race or the export, which have directed tests.
 
 These runs had three nodes, a proxy and the generator on four CPUs of a busy AMD EPYC host. Each process had a memory cgroup: `--memory` plus 640 MiB, or 256 MB for the proxy.
@@ -55,7 +58,7 @@ The host's load changed more than that, so only a large cost is ruled out. The p
 - **Refusals.** [A running operation can still find no memory](bugs/bug-running-operation-loses-memory.md). Updates that need more CPU time than a node has can get `NOQUORUM` before the window has shrunk.
   So do a tenth of the commands of seed 154, in which two nodes update one hash of about 64 KB, probably because that is too large to be forwarded.
 - **`--memory` is no limit of the process.** A container needs 640 MiB more, which held in the runs above. Most of a small node's excess is the minimum heap and direct memory that values of 8 MiB need, so counting it would only rename the setting.
-- **Races on large values.** In seed 303, a proxy and a node update 20 hashes of 260 KB, and a fifth of the commands get `NOQUORUM`.
+- **Races on large values.** In seed 303, a proxy and a node update 20 hashes of 260 KB, and a fifth of the commands get `NOQUORUM`. With 0.7.0, both seeds had more errors.
 - **A proxy with TLS** was not measured again.
 - **A purge backlog delays unrelated writes.** A separate commit queue was considered, and not built. `RecordStore.write` completes in the order of its session, and callers use that as a barrier.
   One request also packs the records of many clients, so it would have to be split by lifetime where the batch is decoded.

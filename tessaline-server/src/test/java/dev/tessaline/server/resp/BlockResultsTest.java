@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessaline.core.ring.TestClusterView;
 import dev.tessaline.server.resp.TestServer.Client;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -51,6 +52,29 @@ class BlockResultsTest {
 
         assertThat(runBlock(List.of(command))).isEqualTo("*[*[]]");
         assertThat(runBlock(Collections.nCopies(200, command))).startsWith(LIMIT_ERROR);
+    }
+
+    /** A blocked write fills the buffers. The open blocks may have 1 MiB, which 16 of these fill. */
+    @Test
+    void blockThatWaitsForTheBuffersCountsAsOpen() throws Exception {
+        try (TestServer small = new TestServer(TestServer.createSettings(1000, 4 << 20))) {
+            small.startServing(new TestClusterView(3));
+            small.stopClock();
+            small.connect().send(encodeCommand("SET", "blocked", "x".repeat(4_000_000)));
+            small.service.awaitRequests(1);
+            String block = "MULTI\r\n" + ("APPEND blocked-key " + "x".repeat(3000) + "\r\n").repeat(19) + "EXEC\r\n";
+
+            List<String> replies = new ArrayList<>();
+            for (int count = 0; count < 40; count++) {
+                Client caller = small.connect();
+                caller.send(block);
+                for (int index = 0; index < 20; index++) {
+                    replies.add(caller.readReply());
+                }
+            }
+
+            assertThat(replies).anyMatch(reply -> reply.startsWith("-OVERLOADED the open MULTI blocks"));
+        }
     }
 
     private String runBlock(List<String> commands) throws IOException {

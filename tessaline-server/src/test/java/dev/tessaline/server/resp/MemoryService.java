@@ -56,6 +56,8 @@ final class MemoryService implements KeyValueService {
     /** Every request so far. Like pooled objects of a coordinator, it keeps alive whatever a finished request refers to. */
     private final Set<KeyRequest> submittedRequests = new HashSet<>();
 
+    volatile boolean retainsRequests = true;
+
     /** If set, no replica has formed a quorum since this time. */
     volatile Long outageStartNanos;
 
@@ -174,7 +176,9 @@ final class MemoryService implements KeyValueService {
 
     @Override
     public void submit(KeyRequest request) {
-        submittedRequests.add(request);
+        if (retainsRequests) {
+            submittedRequests.add(request);
+        }
         if (request.getKind() != KeyRequest.Kind.GET
                 && request.getRecord().toKey().toString().startsWith("querying")) {
             queryingWrites.add(request);

@@ -13,6 +13,7 @@ import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -147,6 +148,27 @@ class RetainedHeapTest {
         }
 
         waitUntilHeapBelow(initialBytes + 1500L * clientCount * commandCount);
+    }
+
+    @Test
+    void resultsOfAnMgetRetainNoLongKeys() throws Exception {
+        server.service.retainsRequests = false;
+        int keyCount = 200;
+        int commandCount = 40;
+        String command = encodeCommand(Stream.concat(
+                        Stream.of("MGET"),
+                        Stream.generate(() -> "k".repeat(4000)).limit(keyCount))
+                .toArray(String[]::new));
+        long argumentBytes = (long) commandCount * command.length();
+        long initialBytes = measureHeapBytes();
+
+        client.send("GET blocked\r\n");
+        for (int count = 0; count < commandCount; count++) {
+            client.send(command);
+        }
+        server.service.awaitRequests(1 + commandCount * keyCount);
+
+        waitUntilHeapBelow(initialBytes + argumentBytes * 3 / 2);
     }
 
     /** The reads share one array, and cannot start again because a write of their key follows. */

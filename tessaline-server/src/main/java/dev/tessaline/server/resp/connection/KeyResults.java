@@ -1,5 +1,6 @@
 package dev.tessaline.server.resp.connection;
 
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.server.resp.connection.KeyCommand.Aggregation;
 import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.protocol.ReplyEncoder;
@@ -18,10 +19,14 @@ final class KeyResults {
     static final int OVERHEAD_BYTES = 256;
 
     private static final int MAX_RETAINED_OPERATIONS = 256;
+
+    /** {@link #OVERHEAD_BYTES} covers a key of this length. A result does not keep a longer one. */
+    private static final int MAX_RETAINED_KEY_BYTES = 64;
+
     private static final Reply[] NO_REPLIES = {};
 
     private Aggregation aggregation = Aggregation.LAST;
-    private @Nullable MultiKeyOperation[] operations = new MultiKeyOperation[0];
+    private @Nullable RecordBuffer[] records = new RecordBuffer[0];
     private Reply[] replies = NO_REPLIES;
     /** The number of keys if their operations are retained, and otherwise 0. */
     private int retainedCount;
@@ -36,7 +41,7 @@ final class KeyResults {
             replies = new Reply[keyCount];
         } else if (aggregation == Aggregation.VALUES) {
             retainedCount = keyCount;
-            operations = operations.length < keyCount ? new MultiKeyOperation[keyCount] : operations;
+            records = records.length < keyCount ? new RecordBuffer[keyCount] : records;
         }
     }
 
@@ -48,8 +53,14 @@ final class KeyResults {
     /** Takes ownership of {@code operation}, and returns the heap that its result occupies without padding. */
     long addResult(MultiKeyOperation operation, boolean keyExisted) {
         if (retainedCount > 0) {
-            operations[operation.precedingKeyCount] = operation;
-            return (long) operation.getRecord().getValueBytes().length + OVERHEAD_BYTES;
+            RecordBuffer record = operation.getRecord();
+            if (record.getKeyLength() > MAX_RETAINED_KEY_BYTES) {
+                record = new RecordBuffer();
+                record.copyRecord(operation.getRecord());
+                operation.releaseValues();
+            }
+            records[operation.precedingKeyCount] = record;
+            return (long) record.getValueBytes().length + OVERHEAD_BYTES;
         }
         Reply reply = operation.formatReply(keyExisted);
         switch (aggregation) {
@@ -74,7 +85,7 @@ final class KeyResults {
     void writeValues(ReplyWriter writer) {
         writer.writeArrayHeader(retainedCount);
         for (int index = 0; index < retainedCount; index++) {
-            writer.writeValue(Objects.requireNonNull(operations[index]).getRecord());
+            writer.writeValue(Objects.requireNonNull(records[index]));
         }
     }
 
@@ -83,10 +94,10 @@ final class KeyResults {
             replies = NO_REPLIES;
         }
         for (int index = 0; index < retainedCount; index++) {
-            MultiKeyOperation operation = operations[index];
-            if (operation != null) {
-                operation.releaseValues();
-                operations[index] = null;
+            RecordBuffer record = records[index];
+            if (record != null) {
+                record.setAbsent();
+                records[index] = null;
             }
         }
         retainedCount = 0;

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * other error codes promise that nothing was applied. It is reused with its {@link Request}, and confined to its loop.
  */
 final class MultiKeyCommand implements PendingCommand {
+    private static final int MAX_WAITING_OPERATION_BYTES = 1024;
+
     private static final Reply PARTIAL_WRITE =
             Reply.ofError("UNCERTAIN the write failed for at least one key; each key may or may not be changed");
 
@@ -88,6 +90,20 @@ final class MultiKeyCommand implements PendingCommand {
 
     @Override
     public Progress startNextPart(long nowNanos) {
+        Progress progress = startNextOperation(nowNanos);
+        dropLargeNextOperation();
+        return progress;
+    }
+
+    /** Its copies of the key and the value are not reserved, so it is loaded again after a wait. */
+    private void dropLargeNextOperation() {
+        if (nextOperation != null && nextOperation.getRecord().getCapacityBytes() > MAX_WAITING_OPERATION_BYTES) {
+            nextOperation.releaseValues();
+            nextOperation = null;
+        }
+    }
+
+    private Progress startNextOperation(long nowNanos) {
         CommandAdmission admission = getAdmission();
         KeyValueService service = admission.findService();
         if (service == null) {
@@ -120,7 +136,9 @@ final class MultiKeyCommand implements PendingCommand {
 
     @Override
     public long getCountedWaitNanos(KeyValueService service, long nowNanos) {
-        return loadNextOperation().getCountedWaitNanos(service, getArrivalNanos(), nowNanos);
+        long waitNanos = loadNextOperation().getCountedWaitNanos(service, getArrivalNanos(), nowNanos);
+        dropLargeNextOperation();
+        return waitNanos;
     }
 
     @Override

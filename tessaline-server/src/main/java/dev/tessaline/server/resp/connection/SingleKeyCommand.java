@@ -61,6 +61,9 @@ public final class SingleKeyCommand extends KeyOperation implements UnansweredCo
     /** The size of a value that has exceeded its estimate. */
     private int knownValueBytes;
 
+    /** What the command holds of the limit of open blocks. */
+    private int openBlockBytes;
+
     /** What the results of a block may need beyond one copy of the value, until that is reserved. */
     private int unreservedResultBytes;
 
@@ -78,7 +81,7 @@ public final class SingleKeyCommand extends KeyOperation implements UnansweredCo
     /** Null in a complete command if the reply is the value in the record. */
     private @Nullable Reply reply;
 
-    /** Queues this command, whose operation is loaded, in place of {@code request}. It also holds {@code blockBytes} of earlier requests. */
+    /** Queues this command, whose operation is loaded, in place of {@code request}. {@code blockBytes} is the size of the block that it runs. */
     void replaceRequest(Request request, int blockBytes) {
         command = request.getCommand();
         timer = request.getTimer();
@@ -94,7 +97,7 @@ public final class SingleKeyCommand extends KeyOperation implements UnansweredCo
                 : 0;
         complete = false;
         argumentBytes = blockBytes;
-        commandBytes = OVERHEAD_BYTES + getRecord().getKeyLength() + blockBytes;
+        commandBytes = OVERHEAD_BYTES + getRecord().getKeyLength();
         Arguments arguments = request.getRawArguments();
         for (int index = FIRST_VALUE_INDEX; index < argumentCount; index++) {
             argumentBytes += arguments.getLength(index);
@@ -104,6 +107,29 @@ public final class SingleKeyCommand extends KeyOperation implements UnansweredCo
         connection.queueCommand(this, this);
         if (!hasKey) {
             connection.addBarrier(this);
+        }
+    }
+
+    /** Makes the block count as open until the client buffers have room for it. */
+    void holdOpenBlockBytes(int byteCount) {
+        openBlockBytes = byteCount;
+    }
+
+    private boolean tryReserveBlock() {
+        if (openBlockBytes > 0
+                && connection
+                        .getAccount()
+                        .tryReserve(openBlockBytes, isOldest() ? Priority.OLDEST : Priority.PIPELINED)) {
+            commandBytes += openBlockBytes;
+            releaseOpenBlockBytes();
+        }
+        return openBlockBytes == 0;
+    }
+
+    private void releaseOpenBlockBytes() {
+        if (openBlockBytes > 0) {
+            connection.getOpenBlockBytes().release(openBlockBytes);
+            openBlockBytes = 0;
         }
     }
 
@@ -141,7 +167,7 @@ public final class SingleKeyCommand extends KeyOperation implements UnansweredCo
         }
         boolean update = getKind() == Kind.UPDATE;
         if (update) {
-            if (!admission.tryPassUpdateLimit(getRecord().getToken()) || !tryReserveResults()) {
+            if (!tryReserveBlock() || !admission.tryPassUpdateLimit(getRecord().getToken()) || !tryReserveResults()) {
                 return Progress.AWAITING_ROOM;
             }
             if (valueBytes < OperationWindow.MIN_LARGE_TRANSFER_BYTES
@@ -317,6 +343,7 @@ public final class SingleKeyCommand extends KeyOperation implements UnansweredCo
     @Override
     public void refuse(RequestException cause) {
         releaseValues();
+        releaseOpenBlockBytes();
         formatting = Formatting.NOT_PENDING;
         reply = Reply.ofFailure(cause);
         complete = true;
@@ -393,6 +420,7 @@ public final class SingleKeyCommand extends KeyOperation implements UnansweredCo
 
     @Override
     public void abandon() {
+        releaseOpenBlockBytes();
         discardOutcome();
     }
 

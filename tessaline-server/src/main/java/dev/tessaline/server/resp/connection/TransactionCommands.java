@@ -277,11 +277,12 @@ public final class TransactionCommands {
                     steps.stream().map(Step::update).toList());
             request.setCommand(runningExec, execTimer);
             submitUpdate(
-                    request,
-                    key,
-                    transaction,
-                    block.getSizeBytes(),
-                    (operation, _) -> formatResults(steps, operation.getUpdateResult()));
+                            request,
+                            key,
+                            transaction,
+                            block.getSizeBytes(),
+                            (operation, _) -> formatResults(steps, operation.getUpdateResult()))
+                    .holdOpenBlockBytes(block.transferReservation());
         }
         block.clear();
     }

@@ -163,6 +163,13 @@ public final class TransactionState {
         return true;
     }
 
+    /** Returns what this block has taken from the shared budget. The caller releases it, instead of {@link #clear}. */
+    public int transferReservation() {
+        int byteCount = reservedBytes;
+        reservedBytes = 0;
+        return byteCount;
+    }
+
     /** Ends the block and the WATCH. */
     public void clear() {
         if (budget != null) {
