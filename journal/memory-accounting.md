@@ -53,6 +53,9 @@ The host's load changed more than that, so only a large cost is ruled out. The p
 
 ## What remains
 
+- **A proxy can still run out of heap.** The same tester ended one with 4,069 clients that pipeline `GETEX` of keys of 3,900 bytes, beside 21 with blocks on values of 8 MiB.
+  Each connection may hold about 8 KiB whatever the budget says, and one block may exceed the budget with 24 MiB, plus two more copies while its results are encoded. No fix has been tried.
+  The leads are to keep the results of a local block as objects, and to grant the small value only from a bounded pool. `BufferBudgetTest.allConnectionsHoldAtMostTwiceTheBudget` is expected to fail.
 - **An unrelated client can wait over 250 ms.** Thousands of busy connections take turns in slices of 0.25 ms, so a rotation takes up to a second. They also share the queue of the window; which of the two dominates was not measured.
   The evaluations of different keys have no common limit either.
 - **Refusals.** [A running operation can still find no memory](bugs/bug-running-operation-loses-memory.md). Updates that need more CPU time than a node has can get `NOQUORUM` before the window has shrunk.

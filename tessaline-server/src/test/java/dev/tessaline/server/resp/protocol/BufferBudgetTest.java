@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BufferBudgetTest {
     private static final long MAX_BYTES = 64 << 20;
@@ -50,6 +51,25 @@ class BufferBudgetTest {
 
         assertThat(running.tryReserve(MAX_BYTES / 8, Priority.RUNNING)).isTrue();
         assertThat(running.tryReserve(MAX_BYTES / 4, Priority.RUNNING)).isFalse();
+    }
+
+    /** The sizes are those of a default proxy. Each connection holds a long key and room for a small value. */
+    @Test
+    @ExpectedToFail(
+            value = "the small commands of all connections and one block on 8 MiB can each exceed the budget",
+            withExceptions = AssertionError.class)
+    void allConnectionsHoldAtMostTwiceTheBudget() {
+        int maxBytes = 23 << 20;
+        var proxyBudget = new BufferBudget(maxBytes, 4096);
+        List<Account> accounts = Stream.generate(() -> proxyBudget.openAccount(() -> {}))
+                .limit(4096)
+                .toList();
+        accounts.forEach(account -> account.reserve(8 << 10));
+        accounts.forEach(account -> account.tryReserve(24 << 20, Priority.OLDEST));
+
+        var _ = accounts.getFirst().tryReserve(24 << 20, Priority.OLDEST);
+
+        assertThat(accounts.stream().mapToLong(Account::getUsedBytes).sum()).isLessThan(2L * maxBytes);
     }
 
     /** Each command holds a part of its arguments, and waits twice: for the rest of them, and for its reply. */
