@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their numbers, the failures, and the choice. Entries describe the
-release of their time; [the manual](../README.md) describes the present one. [bugs/](bugs) has the cause, fix and tests of each bug.
+release of their time; [the manual](../README.md) describes the present one. [bugs/](bugs) has the cause, fix and tests of each bug, and [open bugs](open-bugs.md) the leads and attempts on the rest.
 
 ## Membership and ownership
 
@@ -41,6 +41,7 @@ release of their time; [the manual](../README.md) describes the present one. [bu
 - [One executor for all data commands](command-executor.md)
 - [Order and limits on the client port](client-limits.md)
 - [Never wait for memory that only a client can free](slow-clients.md)
+- [Charging memory by what is allocated](memory-accounting.md)
 - [A node that falls behind](overload.md)
 - [A port for cluster clients](cluster-port.md)
 - [Redirects and the order of writes](redirects.md)
@@ -110,6 +111,7 @@ release of their time; [the manual](../README.md) describes the present one. [bu
 
 - [The baseline](baseline.md)
 - [The runs behind the published figures](measurements.md)
+- [What the fixes after 0.7.0 cost](cost-of-the-fixes-after-0.7.0.md)
 - [The load generator](load-generator.md)
 - [Twice Valkey's rate: what was reached](twice-valkey.md)
 - [Tuning Valkey for the comparison](valkey-comparison.md)

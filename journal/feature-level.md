@@ -31,3 +31,13 @@ These were compared on paper; only the last was built.
   last one is upgraded. `UpgradeIT` does that with the real 0.3.0.
 - The simulator's old release is the present code at level 1 with the newer message types dropped. It cannot find a changed encoding
   that is not gated; `UpgradeIT` looks for rejected messages in the real nodes' logs instead.
+
+## Three served levels
+
+Level 6 follows 0.7.0, and level 4 is still served, so a cluster can mix three releases.
+
+- A poll used to raise the level to the node's own highest one, because no member could support one in between. It now takes the lowest of all answers, and goes on polling.
+- The first test of two raises in one process failed: each raise started the tracker of level 5 again, which registers a handler. Every upgrade from 0.7.0 would have met that.
+- Each level has its own message type for reserving a founder, so a new cluster begins at the level that all founders answer.
+- Dropping level 4 would have avoided the first change, but rewritten every test of the upgrade from 0.6.0.
+- The simulator's random upgrades still start at level 4. Only `FeatureLevelTest` and `UpgradeIT` start from level 5.
