@@ -10,11 +10,14 @@
 `export` now treats the cursor as opaque, and ends a range at the first key beyond it.
 
 **Why it waits for the level.** A client may continue a scan at another node. A node of 0.7.0 would take a short cursor for the start of the ring, and repeat keys.
-The first fix also *read* a cursor by the local level. A model tester of that fix showed that a proxy which learned the level 0.6 s later restarted the scan. Now the size alone tells the form, and no node returns a long cursor below 2^44.
-A cursor that changes between releases is then misread only in the first 2^-20 of the ring. That is why the cursor has 44 bits, not 53. Fewer would put many keys of one hash tag into a block.
+A cursor is also *read* by the local level. One from before the raise keeps its form, and is misread only if the level rises while the scan is in the first 2^-20 of the ring. That is why the cursor has 44 bits, not 53. Fewer would put many keys of one hash tag into a block.
+
+**Still open.** A model tester of this fix showed that a proxy which learns the level 0.6 s later restarts a scan that moves to it, and so repeats keys. I then let the size alone tell the form.
+The next tester showed that this was worse: *every* scan begins in the first 2^-20 of the ring, where 40 million keys have 38. A first page from 0.7.0 with `COUNT 10` then made an upgraded node omit 40% of the keys, throughout the upgrade.
+So that change is undone. A marker bit only moves the ambiguous interval to another place that every scan passes.
 
 **Rejected.** Rounding the 64-bit cursor to what a double can hold still overflows a signed integer. A signed cursor breaks the libraries that parse it as unsigned.
 
 **Cost.** The `export` of 0.7.0 stays correct, but one of its connections scans the whole ring.
 
-**Tests.** In `RespServerTest`: `scanIsCompleteForAClientThatReadsItsCursorAsADouble`, `serverThatHasNotLearnedLevel6ContinuesAShortCursor` and `scanFromBeforeLevel6ContinuesAfterTheRaise`.
+**Tests.** In `RespServerTest`: `scanIsCompleteForAClientThatReadsItsCursorAsADouble`, `serverBelowLevel6ReadsASmallCursorAsRelease7Does`, `serverThatHasNotLearnedLevel6ContinuesAShortCursor` (expected to fail) and `scanFromBeforeLevel6ContinuesAfterTheRaise`.

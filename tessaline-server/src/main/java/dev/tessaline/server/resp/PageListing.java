@@ -17,7 +17,7 @@ final class PageListing implements ClientCall<ScanPage> {
     private final ScanOptions options;
     private final ClientCall<Reply> call;
     private final TokenRange range;
-    private final boolean prefersShortCursor;
+    private final ScanCursor form;
     private final long firstToken;
     private final List<Key> keys = new ArrayList<>();
 
@@ -27,14 +27,13 @@ final class PageListing implements ClientCall<ScanPage> {
         this.options = options;
         this.call = call;
         this.range = range;
-        ScanCursor form = ScanCursor.getForm(options.cursor());
-        this.prefersShortCursor = form == ScanCursor.SHORT && service.isActive(FeatureLevel.LEVEL_6);
+        this.form = ScanCursor.selectForm(options.cursor(), service.isActive(FeatureLevel.LEVEL_6));
         this.firstToken = Math.max(range.first(), form.toToken(options.cursor()));
     }
 
     void start() {
         if (firstToken > range.last()) {
-            finishPage(range.last(), ScanCursor.SHORT);
+            finishPage(range.last());
         } else {
             service.scan(new TokenRange(firstToken, range.last()), options.recordCount(), this);
         }
@@ -47,18 +46,16 @@ final class PageListing implements ClientCall<ScanPage> {
                         options.matchesType(page.hashKeys().contains(key)) && options.matchesName(key.getBytes()))
                 .forEach(keys::add);
         long lastToken = page.lastToken();
-        ScanCursor form =
-                prefersShortCursor ? ScanCursor.SHORT : ScanCursor.getForm(ScanCursor.LONG.toCursor(lastToken + 1));
         if (lastToken == form.getLastTokenOfBlock(lastToken)) {
-            finishPage(lastToken, form);
+            finishPage(lastToken);
         } else if (form.getFirstTokenOfBlock(lastToken) > firstToken) {
-            finishPage(form.getFirstTokenOfBlock(lastToken) - 1, form);
+            finishPage(form.getFirstTokenOfBlock(lastToken) - 1);
         } else {
             service.scan(new TokenRange(lastToken + 1, range.last()), options.recordCount(), this);
         }
     }
 
-    private void finishPage(long lastToken, ScanCursor form) {
+    private void finishPage(long lastToken) {
         long nextCursor = lastToken == range.last() ? 0 : form.toCursor(lastToken + 1);
         List<Reply> names = keys.stream()
                 .filter(key -> key.getToken() <= lastToken)

@@ -37,10 +37,10 @@ final class ScanCommand {
         ScanOptions options = ScanOptions.parseOptions(request, 1, true);
         GlobPattern pattern = options.pattern();
         TokenRange range = pattern == null ? TokenRange.ALL : pattern.getTokenRange();
-        long token = ScanCursor.getForm(options.cursor()).toToken(options.cursor());
+        long likelyToken = ScanCursor.selectForm(options.cursor(), true).toToken(options.cursor());
         return prepareCall(
                 operation,
-                Math.clamp(token, range.first(), range.last()),
+                Math.clamp(likelyToken, range.first(), range.last()),
                 options.recordCount(),
                 0,
                 (service, _, call) -> new PageListing(service, options, range, call).start());

@@ -4,8 +4,8 @@ package dev.tessaline.server.resp;
  * The two forms of the cursor of SCAN. Both name the next token, so any node can continue a scan.
  *
  * <p>Libraries read a cursor as a signed integer or a double, so it must have at most 53 bits. A short cursor is the index of a
- * block of tokens. A long cursor is the unsigned distance of the token from the start of the ring. Release 0.7.0 knows only
- * that form, so it is used below feature level 6, unless it is small enough to pass for a short one.
+ * block of tokens. A long cursor, the only form below feature level 6, is the unsigned distance of the token from the start of
+ * the ring. A scan keeps its form, and few long cursors are small enough to pass for a short one after the level has risen.
  */
 enum ScanCursor {
     LONG(0),
@@ -17,8 +17,8 @@ enum ScanCursor {
         this.blockBits = blockBits;
     }
 
-    static ScanCursor getForm(long cursor) {
-        return cursor >>> (Long.SIZE - SHORT.blockBits) == 0 ? SHORT : LONG;
+    static ScanCursor selectForm(long cursor, boolean allowsShortForm) {
+        return allowsShortForm && cursor >>> (Long.SIZE - SHORT.blockBits) == 0 ? SHORT : LONG;
     }
 
     long toToken(long cursor) {

@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RespServerTest {
     private TestServer server;
@@ -114,6 +115,18 @@ class RespServerTest {
     }
 
     @Test
+    void serverBelowLevel6ReadsASmallCursorAsRelease7Does() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        client.runInline("SET vehicle value");
+        server.service.featureLevel = FeatureLevel.LEVEL_5;
+
+        assertThat(client.runInline("SCAN " + ((1L << 44) - 1))).isEqualTo("*[0, *[vehicle]]");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "below level 6 a small cursor may be of release 0.7.0, so the scan starts again",
+            withExceptions = AssertionError.class)
     void serverThatHasNotLearnedLevel6ContinuesAShortCursor() throws IOException {
         Client client = startAndConnect(RespSettings.DEFAULT);
         List<String> keys = storeScannedKeys(client);

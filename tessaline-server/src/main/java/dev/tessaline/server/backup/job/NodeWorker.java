@@ -96,6 +96,8 @@ final class NodeWorker {
         while (System.nanoTime() - lastProgressNanos < PhaseRunner.PROGRESS_TIMEOUT.toNanos()) {
             TaskStatus status =
                     BackupCluster.sendRequest(client, new BackupRequest(task, permitChallenge), TaskStatus.class);
+            // After a pause the node has forgotten the task, and the next poll starts it again.
+            task = task.asRepeated();
             permitChallenge = status.permitChallenge();
             if (status.processedBytes() > processedBytes) {
                 progress.addBytes(status.processedBytes() - processedBytes);

@@ -68,7 +68,8 @@ final class SingleCopyPhase implements Phase {
     public synchronized Task createTask(TokenRange range) {
         boolean repeated = startedRanges.intersects(RangeSet.of(range));
         startedRanges = startedRanges.union(RangeSet.of(range));
-        return (repeated ? template.asRepeated() : template).createTask(range);
+        Task task = template.createTask(range);
+        return repeated ? task.asRepeated() : task;
     }
 
     @Override

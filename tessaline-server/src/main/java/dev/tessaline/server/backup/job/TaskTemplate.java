@@ -22,11 +22,6 @@ record TaskTemplate(
         this(kind, location, manifest, "*", null);
     }
 
-    /** Returns the template for a range that an earlier task has had. */
-    TaskTemplate asRepeated() {
-        return new TaskTemplate(kind, location, manifest, pattern, selection == null ? null : selection.asRepeated());
-    }
-
     Task createTask(TokenRange range) {
         return new Task(
                 ID_SOURCE.nextLong(),

@@ -44,4 +44,11 @@ public record Task(
             throw new IllegalArgumentException("backupId is not a backup id: " + backupId);
         }
     }
+
+    /** Returns this task, for a node that may have run it in part already. */
+    public Task asRepeated() {
+        return selection == null
+                ? this
+                : new Task(id, kind, location, backupId, tokens, parts, pattern, selection.asRepeated());
+    }
 }
