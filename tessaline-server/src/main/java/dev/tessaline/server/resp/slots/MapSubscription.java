@@ -1,13 +1,19 @@
 package dev.tessaline.server.resp.slots;
 
 import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.server.resp.protocol.Reply;
+import dev.tessaline.server.resp.session.ClientLibrary;
+import dev.tessaline.server.resp.slots.SlotView.LocalState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,11 +26,17 @@ public final class MapSubscription {
     /** JavaScript represents integers up to this one exactly. */
     private static final long MAX_MESSAGE_ID = (1L << 53) - 1;
 
+    /** How long a client gets to connect to a new node after the first message that names it. */
+    private static final long CONNECT_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
+
     private final SlotHints hints;
     private final Redirector redirector;
 
     /** The slots that the client sends to this node, as far as the node knows. Null before its first map. */
     private @Nullable BitSet knownSlots;
+
+    /** The map at the last call that withheld no message. */
+    private @Nullable SlotMap knownMap;
 
     public MapSubscription(Redirector redirector) {
         this.hints = redirector.getHints();
@@ -39,12 +51,16 @@ public final class MapSubscription {
             return null;
         }
         if (previousSlots != null
-                && (!view.isSettled(nowNanos) || redirector.mustKeepMap(view, nowNanos) || redirector.hasWatch())) {
+                && (!view.isSettled(nowNanos)
+                        || redirector.mustKeepMap(view, nowNanos)
+                        || redirector.hasWatch()
+                        || mustAwaitFirstSender(view, nowNanos))) {
             // The client learns of gained slots from the nodes that have lost them.
             knownSlots = unite(previousSlots, view.localSlots());
             return null;
         }
         knownSlots = view.localSlots();
+        knownMap = view.map();
         if (previousSlots == null || previousSlots.equals(knownSlots)) {
             return null;
         }
@@ -63,6 +79,28 @@ public final class MapSubscription {
         // node-redis cannot parse the endpoint of an IPv6 address.
         rangesByTarget.keySet().removeIf(target -> target.host().contains(":"));
         return rangesByTarget.isEmpty() ? null : createMessage(view, rangesByTarget);
+    }
+
+    /**
+     * Returns whether a peer should name a new node first. node-redis drops a message, and emits an error, if it is still
+     * connecting to the target because of another one. The first sender is the node that has lost the lowest slot to a new node.
+     */
+    private boolean mustAwaitFirstSender(SlotView view, long nowNanos) {
+        SlotMap previousMap = knownMap;
+        if (previousMap == null
+                || previousMap.equals(view.map())
+                || redirector.getLibrary() != ClientLibrary.NODE_REDIS
+                || view.localState() != LocalState.NORMAL
+                || view.isSettled(nowNanos - CONNECT_DELAY_NANOS)) {
+            return false;
+        }
+        Set<NodeId> previousIds =
+                previousMap.getRuns().stream().map(run -> run.node().id()).collect(Collectors.toSet());
+        return view.map().getRuns().stream()
+                .filter(run -> !previousIds.contains(run.node().id()))
+                .findFirst()
+                .map(run -> !previousMap.getNode(run.firstSlot()).address().equals(hints.getLocalAddress()))
+                .orElse(false);
     }
 
     private static BitSet unite(BitSet first, BitSet second) {

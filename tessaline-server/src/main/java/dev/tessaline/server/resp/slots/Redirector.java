@@ -244,6 +244,10 @@ public final class Redirector {
         return hints.getDrain().registerWatch();
     }
 
+    ClientLibrary getLibrary() {
+        return session.library;
+    }
+
     SlotHints getHints() {
         return hints;
     }

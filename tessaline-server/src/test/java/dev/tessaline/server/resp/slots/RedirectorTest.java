@@ -247,6 +247,30 @@ class RedirectorTest {
         assertThat(countPushedSlots(message)).isGreaterThanOrEqualTo(heldSlotCount);
     }
 
+    /** node-redis drops a message whose target it is still connecting to. */
+    @Test
+    void oneNodeNamesAJoinerToNodeRedisBeforeTheOthers() {
+        List<Integer> pushDelaysSeconds = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            ManualSlotHints source = new ManualSlotHints(index, 3);
+            SimulatedConnection connection = new SimulatedConnection(source);
+            connection.session.library = ClientLibrary.NODE_REDIS;
+            MapSubscription subscription = new MapSubscription(connection.redirector);
+            assertThat(subscription.pollMessage(source.nowNanos)).isNull();
+            source.view.addMember(NodeState.NORMAL);
+            source.updateMap();
+
+            for (int seconds = 0; seconds < 10; seconds++) {
+                if (subscription.pollMessage(source.nowNanos) != null) {
+                    pushDelaysSeconds.add(seconds);
+                }
+                source.advanceClock(SECOND);
+            }
+        }
+
+        assertThat(pushDelaysSeconds).containsExactlyInAnyOrder(3, 5, 5);
+    }
+
     private static int countPushedSlots(Reply.Aggregate message) {
         return ((Reply.Aggregate) message.elements().getLast())
                 .elements().stream()
