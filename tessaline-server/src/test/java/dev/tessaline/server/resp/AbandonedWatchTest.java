@@ -32,6 +32,24 @@ class AbandonedWatchTest {
         }
     }
 
+    @Test
+    void blockFailsIfItsCallerHasReadTheKeyOfARefusedWatch() throws IOException {
+        try (var server = new TestServer(RespSettings.DEFAULT)) {
+            server.startServing(new TestClusterView(3));
+            Client client = server.connect();
+            server.stopClock();
+            assertThat(client.runInline("WATCH abandoned")).isEqualTo("+OK");
+            server.advanceClock(Duration.ofSeconds(6));
+            assertThat(client.runInline("WATCH a")).contains("must use a single key");
+            assertThat(client.runInline("GET a")).isEqualTo("$-1");
+            server.advanceClock(Duration.ofSeconds(6));
+
+            assertThat(client.runInline("MULTI")).isEqualTo("+OK");
+            client.runInline("SET a 1");
+            assertThat(client.runInline("EXEC")).startsWith("-EXECABORT ");
+        }
+    }
+
     /** phpredis sends no EXEC or DISCARD after an error for a queued command, so its connection would stay in the block. */
     @Test
     void blockOnAnotherKeyFailsOnlyAtItsExecOnTheClusterPort() throws IOException {

@@ -114,9 +114,9 @@ public final class TransactionState {
         return watch != null && watch.revision == null;
     }
 
-    /** Records a command on {@code token}. A failed watch of that key then lasts until its block. */
+    /** Records a command on {@code token}. A failed watch of that key, or of one that it has not stored, then lasts until its block. */
     public void recordKeyUse(long token) {
-        if (watch != null && (key == null || key.getToken() == token)) {
+        if (watch != null && (key == null || watch.incomplete || key.getToken() == token)) {
             watch.keyUsed = true;
         }
     }
