@@ -54,8 +54,14 @@ The host's load changed more than that, so only a large cost is ruled out. The p
 ## What remains
 
 - **A proxy can still run out of heap.** The same tester ended one with 4,069 clients that pipeline `GETEX` of keys of 3,900 bytes, beside 21 with blocks on values of 8 MiB.
-  Each connection may hold about 8 KiB whatever the budget says, and one block may exceed the budget with 24 MiB, plus two more copies while its results are encoded. No fix has been tried.
+  Each connection may hold about 8 KiB whatever the budget says, and one block may exceed the budget with 24 MiB, plus two more copies while its results are encoded.
   The leads are to keep the results of a local block as objects, and to grant the small value only from a bounded pool. `BufferBudgetTest.allConnectionsHoldAtMostTwiceTheBudget` is expected to fail.
+
+  One fix was tried and rejected. It denied any reservation above half of the budget while the waiters' free units held over a quarter of it.
+  That test then passed, and the proxy survived 4 of 4 runs with 4,090 clients, three of them with `OVERLOADED` replies (up to 6,247). But with 2,000 and with 3,000 clients, it still ran out of heap in 2 of 2 runs each.
+  Without the change, it did so in one run at each of those counts, and survived one with 1,000. So a fix must be checked at several client counts, and that test is not sufficient.
+  A trace of the unchanged code showed that the blocks got their 24 MiB by the ordinary rule, with under 3 MiB of others in the main pool, and not by the rule against deadlocks as in the test.
+  Full collections left at least 51 MiB of the 90 MiB heap in use, and 80 MiB at the end. A check at admission probably cannot suffice, since the small commands grow after it, and a block allocates more than it reserves.
 - **An unrelated client can wait over 250 ms.** Thousands of busy connections take turns in slices of 0.25 ms, so a rotation takes up to a second. They also share the queue of the window; which of the two dominates was not measured.
   The evaluations of different keys have no common limit either.
 - **Refusals.** [A running operation can still find no memory](bugs/bug-running-operation-loses-memory.md). Updates that need more CPU time than a node has can get `NOQUORUM` before the window has shrunk.
