@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.node.status.ConfirmationOutcome;
+import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.simulator.client.Call;
+import dev.tessaline.simulator.cluster.MixedReleases;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.environment.SimulatedHost;
+import dev.tessaline.simulator.node.ClusterSettings;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,16 +24,21 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The machine of rack a's owner is paused with all its clocks, while its process runs and its volume is used elsewhere. */
 class DetachedVolumeScenarioTest {
-    private final OwnershipScenario scenario = new OwnershipScenario(6);
-    private final SimulatedCluster cluster = scenario.cluster;
-    private final SimulatedNode pausedOwner = scenario.ownerA;
-    private final SimulatedNode laggingOwner = scenario.ownerB;
-    private final List<SimulatedNode> pausedNodes = new ArrayList<>(List.of(pausedOwner));
+    private final List<SimulatedNode> pausedNodes = new ArrayList<>();
+    private OwnershipScenario scenario;
+    private SimulatedCluster cluster;
+    private SimulatedNode pausedOwner;
+    private SimulatedNode laggingOwner;
     private boolean othersTellTheTime;
     private Runnable beforePause = () -> {};
+
+    DetachedVolumeScenarioTest() {
+        setScenario(new OwnershipScenario(6));
+    }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -41,6 +49,25 @@ class DetachedVolumeScenarioTest {
         } else {
             dropDatagramsOf(pausedOwner);
         }
+
+        for (int attempt = 0; attempt < 5; attempt++) {
+            scenario.assertKeyIsRefused(laggingOwner);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "a query below level 5 carries no time", withExceptions = AssertionError.class)
+    void resumedProcessDoesNotAnswerTheReadOfAPeerDuringAnUpgrade() {
+        SimulatedCluster mixedCluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
+        MixedReleases releases = MixedReleases.initializeCluster(mixedCluster, 6, TokenScheme.GROUPED);
+        setScenario(new OwnershipScenario(mixedCluster));
+        SimulatedNode oldNode = scenario.getSuccessor(scenario.ownerC);
+        cluster.getNodes().getActiveNodes().stream()
+                .filter(node -> !node.equals(oldNode))
+                .forEach(releases::upgradeNode);
+        cluster.awaitSettled();
+        writeElsewhereDuringPause().run();
+        dropDatagramsOf(pausedOwner);
 
         for (int attempt = 0; attempt < 5; attempt++) {
             scenario.assertKeyIsRefused(laggingOwner);
@@ -134,6 +161,15 @@ class DetachedVolumeScenarioTest {
         cluster.runFor(Duration.ofSeconds(10));
 
         assertThat(cluster.get(laggingOwner.getName(), KEY).getValueId()).isEqualTo(valueId);
+    }
+
+    private void setScenario(OwnershipScenario newScenario) {
+        scenario = newScenario;
+        cluster = scenario.cluster;
+        pausedOwner = scenario.ownerA;
+        laggingOwner = scenario.ownerB;
+        pausedNodes.clear();
+        pausedNodes.add(pausedOwner);
     }
 
     /** Leaves a write only on unreachable nodes, and returns the action that resumes the former machine. */

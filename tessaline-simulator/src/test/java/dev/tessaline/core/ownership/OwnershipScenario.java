@@ -72,7 +72,11 @@ public final class OwnershipScenario {
     }
 
     OwnershipScenario(int nodeCount, ClusterSettings settings) {
-        cluster = SimulatedCluster.create(1, nodeCount, settings);
+        this(SimulatedCluster.create(1, nodeCount, settings));
+    }
+
+    OwnershipScenario(SimulatedCluster cluster) {
+        this.cluster = cluster;
         network = cluster.getNetwork();
         ownerA = cluster.getTarget(KEY, RACK_A);
         ownerB = cluster.getTarget(KEY, RACK_B);

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The faults, limits and commands under which healing must move nothing. */
 @Tag("slow")
@@ -390,6 +391,30 @@ class HealingRestraintTest {
         assertThat(cluster.getNode("a2").getNode().getHealing().getStatus().outages())
                 .extracting(HealingStatus.Outage::reason)
                 .containsExactly(HealingWait.FEATURE_LEVEL);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "healing needs level 5, which the dead member blocks",
+            withExceptions = AssertionError.class)
+    void nodeThatDiesBeforeItsUpgradeIsEventuallyExcluded() {
+        Duration delay = Duration.ofSeconds(1);
+        SimulatedCluster cluster = new SimulatedCluster(
+                1,
+                ClusterSettings.DEFAULT.withProtocol(ClusterSettings.DEFAULT
+                        .protocol()
+                        .withHealing(new HealingSettings(delay, delay, delay, 2, 3))));
+        MixedReleases releases = MixedReleases.initializeCluster(cluster, 4, TokenScheme.GROUPED);
+        SimulatedNode deadNode = cluster.getNode("a1");
+        deadNode.retire();
+        cluster.getNodes().getActiveNodes().forEach(releases::upgradeNode);
+        cluster.getNodes().getActiveNodes().forEach(node -> HealingScenario.reportDiskUsage(node, 1));
+
+        cluster.runFor(Duration.ofMinutes(2));
+
+        assertThat(getState(cluster.getNode("b1"), deadNode))
+                .as("state of the dead node")
+                .isNotEqualTo(NodeState.NORMAL);
     }
 
     @Test

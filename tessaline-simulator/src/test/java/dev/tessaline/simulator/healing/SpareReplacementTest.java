@@ -28,6 +28,7 @@ import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.NodeTokens;
 import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.simulator.disk.DiskImage;
@@ -47,6 +48,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A spare replaces a node, which may return at any step. */
 @Tag("slow")
@@ -150,6 +152,27 @@ class SpareReplacementTest {
             }
         }
         return node::start;
+    }
+
+    @Test
+    @ExpectedToFail(value = "an exclusion needs both witnesses for every range", withExceptions = AssertionError.class)
+    void badBlockOfAWitnessDoesNotPreventTheRebuildOfOtherRanges() {
+        HealingScenario scenario = new HealingScenario(3);
+        SimulatedNode spare = scenario.addSpare(0);
+        long lostToken = TOKEN + 1;
+        scenario.cluster.acceptDataLoss();
+        scenario.ownerA.retire();
+        scenario.ownerB.restartWithDisk(disk -> disk.loseRanges(RangeSet.of(new TokenRange(lostToken, lostToken))));
+        scenario.cluster.runUntil(
+                "the witness votes for its intact ranges",
+                () -> scenario.ownerB.hasPublishedRanges()
+                        && scenario.ownerB.getState(TOKEN).voting());
+
+        scenario.cluster.runFor(DELAY.multipliedBy(15));
+
+        assertThat(spare.getState(TOKEN).voting())
+                .as("the spare votes for an intact range")
+                .isTrue();
     }
 
     @Test

@@ -9,6 +9,7 @@ import dev.tessaline.core.health.Problem;
 import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.node.status.ProblemFinder;
+import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
@@ -193,6 +194,38 @@ class ClusterTimeTest {
         List.of(a1, b1).forEach(SimulatedNode::start);
 
         assertTimeIsOffBy(Duration.ZERO);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A round that polls departed members does not restart when the view changes",
+            withExceptions = AssertionError.class)
+    void aNodeThatStartsWithAStaleViewFindsTheTimeOnceItsViewIsCurrent() {
+        SimulatedNode spare = cluster.getNodes().addNode("a2");
+        spare.markSpare();
+        spare.start();
+        cluster.awaitSettled();
+        spare.crash();
+        for (SimulatedNode leaver : List.of(b1, c1)) {
+            SimulatedNode joiner = cluster.join(cluster.getNodes().createName(leaver.getRack()));
+            cluster.runUntil(
+                    joiner + " is NORMAL",
+                    () -> joiner.isMember() && joiner.getMember().state() == NodeState.NORMAL);
+            cluster.leave(leaver.getName());
+            cluster.runUntil(leaver + " has left", () -> a1.isKnownDeparted(leaver.getId()));
+            cluster.runFor(SETTLING_TIME);
+            leaver.retire();
+        }
+        spare.start();
+        cluster.runUntil(
+                "the view of a2 is current",
+                () -> spare.isMember() && spare.isKnownDeparted(b1.getId()) && spare.isKnownDeparted(c1.getId()));
+
+        cluster.runFor(Duration.ofMillis(300));
+
+        assertThat(spare.getNode().getClusterClock().getTime().isExact())
+                .as("the time of a2 is exact")
+                .isTrue();
     }
 
     @Test
