@@ -241,14 +241,16 @@ class ConnectionLimitsTest {
         "SET retried new, +OK",
         "DEL retried, :1",
         "MSET retried new small new, +OK",
-        "APPEND retried y, :600001"
+        "APPEND retried y, :900001"
     })
     void writeThatMayBeAppliedWaitsForRoomWithoutStartingAgain(String write, String expectedReply) throws Exception {
-        assertThat(client.runInline(encodeCommand("SET", "retried", LARGE_VALUE).stripTrailing()))
+        assertThat(client.runInline(
+                        encodeCommand("SET", "retried", "x".repeat(900_000)).stripTrailing()))
                 .isEqualTo("+OK");
         server.service.enforcesReadLimit = true;
         server.stopClock();
-        server.connect().send(encodeCommand("SET", "blocked", "x".repeat(1_400_000)));
+        // The two values together exceed the budget and its bypass pool, which a running write may use.
+        server.connect().send(encodeCommand("SET", "blocked", "x".repeat(1_900_000)));
         server.service.awaitRequests(4);
         client.send(write + "\r\n");
         server.service.awaitRequests(5);
