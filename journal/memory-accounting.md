@@ -61,7 +61,7 @@ The host's load changed more than that, so only a large cost is ruled out. The p
   That test then passed, and the proxy survived 4 of 4 runs with 4,090 clients, three of them with `OVERLOADED` replies (up to 6,247). But with 2,000 and with 3,000 clients, it still ran out of heap in 2 of 2 runs each.
   Without the change, it did so in one run at each of those counts, and survived one with 1,000. So a fix must be checked at several client counts, and that test is not sufficient.
   A trace of the unchanged code showed that the blocks got their 24 MiB by the ordinary rule, with under 3 MiB of others in the main pool, and not by the rule against deadlocks as in the test.
-  Full collections left at least 51 MiB of the 90 MiB heap in use, and 80 MiB at the end. A check at admission probably cannot suffice, since the small commands grow after it, and a block allocates more than it reserves.
+  In the last two seconds, full collections left 51 to 80 MiB of the 90 MiB heap in use. A check at admission probably cannot suffice, since the small commands grow after it, and a block allocates more than it reserves.
 - **An unrelated client can wait over 250 ms.** Thousands of busy connections take turns in slices of 0.25 ms, so a rotation takes up to a second. They also share the queue of the window; which of the two dominates was not measured.
   The evaluations of different keys have no common limit either.
 - **Refusals.** [A running operation can still find no memory](bugs/bug-running-operation-loses-memory.md). Updates that need more CPU time than a node has can get `NOQUORUM` before the window has shrunk.
