@@ -71,7 +71,7 @@ N61 and N65 are strict again, and N66 except that random jobs never overlap `rec
 
 ## Fixes that no new tester has tried
 
-- The restart of a paused restore task, the return to reading cursors by the level, and the expiry of a refused `WATCH`.
+- The restart of a paused restore task, the return to reading cursors by the level, the expiry of a refused `WATCH`, and the staggered pushes to node-redis.
 - On real processes: `WitnessRemover`, the lease after a shared pause, the stored announcements of stops, the delay after repeated exits, and a proxy's `--cluster-name`.
 - The unit under systemd, the alert rules in Prometheus, peer TLS, and a foreign log or tables.
 - The audit's scenarios and the older mutations have not run on this code. The simulator's backups are converted as a restore does, but not loaded into a second cluster.
@@ -83,6 +83,7 @@ N61 and N65 are strict again, and N66 except that random jobs never overlap `rec
 - **`import-redis`.** Its first connection still evicts a few keys of a full cache, and evictions on a primary that waits for its turn are not counted. It refuses a full `volatile-lru` server that could evict nothing.
 - **Clients.** 3 of 6 phpredis processes with `WATCH` died in three simultaneous joins; on 0.7.0 none died, and four lost an update. Lettuce sends the rest of a block outside `MULTI` when a proxy restarts. Redisson's atomic batches got `EXECABORT`s in cluster mode.
   ioredis adds no `keyPrefix` to `HSETNEWER`. A config line that is a bare secret is echoed as an unknown setting.
+- **A possible regression.** `ProxyFleetIT` with TLS failed once in CI on saturated CPUs. On two CPUs, below the three that it needs, this code failed 2 of 3 runs with timeouts during the start, and 0.7.0 none of 3. Both passed once on three. The cause is unknown.
 - **Proxies.** After 4,000 clients with a waiting `KEYS` had closed, new connections were refused for a minute. Twice, 40 `SET`s of 8 MiB got no reply in 6 s beside a paused node. `/ready` once stayed 200 for 16 s with one rack.
 - **Healing and storage.** At a low `--stream-rate`, a catch-up got far less than two joins. A full `metadata/` volume is logged every second, and `status` shows another volume. The truncation of the log is not synced before `EPOCHS` names the new salt.
   `Scrubber` reads neither the purge candidates nor the promises. `RollbackCheck` ignores the progress of a reused generation. The size of `GET_REPLICA_STATES` at scale is unknown.
