@@ -84,6 +84,7 @@ N61 and N65 are strict again, and N66 except that random jobs never overlap `rec
 - **Clients.** 3 of 6 phpredis processes with `WATCH` died in three simultaneous joins; on 0.7.0 none died, and four lost an update. Lettuce sends the rest of a block outside `MULTI` when a proxy restarts. Redisson's atomic batches got `EXECABORT`s in cluster mode.
   ioredis adds no `keyPrefix` to `HSETNEWER`. A config line that is a bare secret is echoed as an unknown setting.
 - **A possible regression.** `ProxyFleetIT` with TLS failed once in CI on saturated CPUs. On two CPUs, below the three that it needs, this code failed 2 of 3 runs with timeouts during the start, and 0.7.0 none of 3. Both passed once on three. The cause is unknown.
+- **Another.** The script of the fixed bug [H16](bugs/bug-H16-H27-wrong-redirects.md) failed once on shared CPUs: 12 of 94,130 small Jedis pipelines threw `MOVED` in a join and three restarts. On idle CPUs it then passed twice, and once on 0.7.0. The rules for redirects have changed; 0.7.0 was not run under that load.
 - **Proxies.** After 4,000 clients with a waiting `KEYS` had closed, new connections were refused for a minute. Twice, 40 `SET`s of 8 MiB got no reply in 6 s beside a paused node. `/ready` once stayed 200 for 16 s with one rack.
 - **Healing and storage.** At a low `--stream-rate`, a catch-up got far less than two joins. A full `metadata/` volume is logged every second, and `status` shows another volume. The truncation of the log is not synced before `EPOCHS` names the new salt.
   `Scrubber` reads neither the purge candidates nor the promises. `RollbackCheck` ignores the progress of a reused generation. The size of `GET_REPLICA_STATES` at scale is unknown.
@@ -102,5 +103,8 @@ N61 and N65 are strict again, and N66 except that random jobs never overlap `rec
 | Crashes by valid commands, for 25 minutes | Fixed | 0 | 4 | 0 | 1 |
 | Later fixes of healing and forwarding | Fixed | 1 | 0 | 0 | 0 |
 | The last repairs | Fixed | 3 | 0 | 0 | 0 |
+
+On b7746b05, 62 of 64 scripts of the bugs of 0.7.0 pass; those of the fleet's load were not run. One replays an append-only file, which the manual no longer advises, and one needs another JDK.
+Of the scripts of earlier bugs, 93 pass; one needs btrfs, one is H16, and the rest did not run.
 
 The recorded loads had a valid order: 2.6 M calls on 0.7.0, and about 4.4 M on the fixed code, under faults, healing and upgrades.
