@@ -76,6 +76,13 @@ N61 and N65 are strict again, and N66 except that random jobs never overlap `rec
 - The unit under systemd, the alert rules in Prometheus, peer TLS, and a foreign log or tables.
 - The audit's scenarios and the older mutations have not run on this code. The simulator's backups are converted as a restore does, but not loaded into a second cluster.
 
+## Fixes whose tests are incomplete
+
+- No test of their own: `NodeWorker.STALL_TIMEOUT`, the command's list of undecided keys, and `ReplicaSummary.hasUnrestoredRanges`. Only a script shows the disconnect of a stalled TLS client.
+- Not run without their fix: `S3FaultsIT.aCommandFailsIfTheServiceNeverAnswers`, `NodeWorkerTest`, `serverBelowLevel6ReadsASmallCursorAsRelease7Does`, and the check of a returned slot in `RedisImportIT`. The testers' scripts showed those bugs.
+- The tester's script for a bad block of an index now fails its setup, probably because it awaits a loss. `BadBlockTest.badBlockOfAnIndexCostsNoRecord` shows the case.
+- Testers read the changed tests of the commits that they were given, not of all. The stricter checks of `DeathsScenario` and `LostRaces` were compiled, but their audit did not run.
+
 ## Leads
 
 - **Backups and jobs.** A whole restore drops the value time that lets reports replay over a restored string. `import` gives a report with a relative expiry another version, so a repeat could extend it. An empty cluster is backed up unless the latest backup is of another cluster.
